@@ -1,5 +1,7 @@
 package gavel.cli;
 
+import gavel.client.trader.Statement;
+import gavel.client.trader.OwnBid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -123,6 +125,27 @@ class DirectInstructionsTest {
         assertSaved(before);
         assertSaved(after);
         assertThat(bids.refresh(Progress.NONE)).hasSize(2);
+    }
+
+    @Test
+    void aNewProcessSkipsReplacedAmountsAndStillKnowsAStaleRowAndARank() throws Exception {
+        assertSaved(put(bid("south", 1, 77)));
+        OwnBid first = bids.stored().getFirst();
+        assertSaved(put(bid("south", 1, 77)));
+        IntStream.range(0, 1_500)
+                .mapToObj(i -> put(bid("north", 1 + i % 2, 10 + i / 4)))
+                .toList()
+                .forEach(DirectInstructionsTest::assertSaved);
+        bids.tidy();
+
+        Bids next = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+        Statement recent = next.recent().storedStatement();
+        assertThat(recent.earlier()).hasSizeLessThan(600);
+        assertThat(recent.bids()).isEqualTo(bids.stored());
+        assertThat(recent.bids()).extracting(OwnBid::rank).contains(first.rank());
+        assertThatThrownBy(() -> next.place(List.of(wish("north", 2, 11)), Consent.NONE, Progress.NONE))
+                .hasMessageContaining("given before");
+        assertThat(next.statement(Progress.NONE).earlier()).hasSize(1_499);
     }
 
     private static void assertSaved(CompletableFuture<Saved> answer) {

@@ -57,7 +57,9 @@ abstract class Instructing extends TraderAction {
         Bids bids = NotSent.retrying(
                 Futures.PATIENCE, () -> first.hasNext() ? Futures.join(first.next()) : find(client, trader));
         try {
-            return give(client, trader, bids, request);
+            Exit exit = give(client, trader, bids, request);
+            bids.tidy();
+            return exit;
         } catch (NothingSent e) {
             throw explained(e);
         }

@@ -33,16 +33,16 @@ public final class Bids {
     private final OwnAuction auction;
     private final Trader trader;
 
-    private final boolean listsSweptBooks;
+    private final boolean listsHistory;
 
     Bids(OwnAuction auction) {
         this(auction, true);
     }
 
-    private Bids(OwnAuction auction, boolean listsSweptBooks) {
+    private Bids(OwnAuction auction, boolean listsHistory) {
         this.auction = auction;
         this.trader = auction.trader;
-        this.listsSweptBooks = listsSweptBooks;
+        this.listsHistory = listsHistory;
     }
 
     /** The same, but its statements may leave out the rows of large earlier books, which then take no memory. */
@@ -52,7 +52,7 @@ public final class Bids {
 
     /** Reads, and makes every check that {@link #send} would. It reports mistakes and slips, and seals nothing. */
     public Plan plan(Request request, Consent consent) {
-        return auction.sweptBooks.keptDuring(new Command(auction, request, consent)::plan);
+        return auction.history.keptDuring(new Command(auction, request, consent)::plan);
     }
 
     /**
@@ -78,14 +78,19 @@ public final class Bids {
     private Outcome send(Request request, Consent consent, Progress progress, Duration patience, Caller caller) {
         boolean isBook = request instanceof Request.Book && trader.booksUnderWay.add(auction.id);
         try {
-            return auction.sweptBooks.keptDuring(
+            return auction.history.keptDuring(
                     () -> new Command(auction, request, consent).send(caller, progress, patience));
         } finally {
             if (isBook) {
                 trader.booksUnderWay.remove(auction.id);
-                auction.sweptBooks.letGo();
             }
+            var _ = auction.history.letGoSoon();
         }
+    }
+
+    /** Spares the next process the account's history, if that has grown long. It is done in the background too, which an exit would cut off. */
+    public void tidy() {
+        var _ = auction.history.letGoSoon().join();
     }
 
     /**
@@ -271,15 +276,15 @@ public final class Bids {
     }
 
     private void recall() {
-        if (listsSweptBooks) {
-            auction.sweptBooks.keep();
+        if (listsHistory) {
+            auction.history.keep();
             var _ = auction.recall();
         }
     }
 
     private Statement statement(Survey.Reading reading) {
         auction.sender.collect();
-        auction.sweptBooks.letGo();
+        auction.history.letGo();
         List<String> notes = new ArrayList<>(trader.stores.flush());
 
         if (auction.look(view -> view.present().skipping().below() > 0)) {

@@ -45,7 +45,6 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         Optional<Committing.Sent> sent =
                 stored.commit().map(new Committing(auction, stored.sealed(), progress, patience)::send);
         CompletableFuture<Reading> read = startRead();
-        auction.sweptBooks.cutShort();
         Reading reading = Survey.awaitOnAnyLine(read, patience);
         Optional<String> doubt = sent.flatMap(it -> auction.look(it::doubt))
                 .or(() -> reading.doubt().map(why -> "the book could not be read back, since " + why));

@@ -83,12 +83,7 @@ final class Direct {
         if (auction.trader.keys.reloadIfChanged() || time(Moment.now()).isEmpty() || !auction.isAdmitted()) {
             CompletableFuture<Survey.Reading> reading = auction.survey.start(Depth.TIME);
             var _ = Command.orNotSent(auction::terms);
-            // A question for the time alone gives up on a slow line sooner than one for entries does.
-            Command.require(
-                    auction,
-                    Optional.of(Survey.await(reading))
-                            .filter(Survey.Reading::isFinal)
-                            .orElseGet(() -> Survey.await(auction.survey.start(Depth.PAGE))));
+            Command.require(auction, Survey.await(reading));
             if (time(Moment.now()).isEmpty()) {
                 throw new NotSent(new ClusterException(false, "the validators took too long to give their time"));
             }

@@ -65,6 +65,11 @@ final class FalseLinks {
         }
     }
 
+    /** A link to one of these is checked once its receipt is added again. */
+    void forget(Set<Digest> slots) {
+        targets.values().removeIf(word -> slots.contains(word.slot));
+    }
+
     private static int breakBelow(Word commit) {
         Word linker = commit;
         for (Word member : commit.listing.sets().membersOf(commit.slot).reversed()) {

@@ -157,6 +157,10 @@ final class Journal {
         kept.add(fact);
     }
 
+    boolean hasKept() {
+        return !kept.isEmpty();
+    }
+
     /** Writes what every thread has kept, and says why if it could not. It then tries again at the next call. */
     Optional<String> flush() {
         return flush(true);

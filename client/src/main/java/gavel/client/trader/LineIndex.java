@@ -51,6 +51,7 @@ final class LineIndex {
 
     private final Map<String, Map<Line, List<Word>>> judged = new ConcurrentHashMap<>();
     private boolean hasMarks;
+    private int count;
 
     /** @param binds whether a conditional change, the first word, has to reckon with the second */
     LineIndex(Comparator<Word> lowestFirst, BiPredicate<Word, Word> binds) {
@@ -75,6 +76,11 @@ final class LineIndex {
 
     Set<String> lots() {
         return byLot.keySet();
+    }
+
+    /** How many lines have had a word. */
+    int count() {
+        return count;
     }
 
     /** Their commits. */
@@ -128,6 +134,7 @@ final class LineIndex {
         String lot = word.id.lot();
         Map<Line, List<Word>> lines = byLot.computeIfAbsent(lot, _ -> new LinkedHashMap<>(2));
         List<Word> line = lines.computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1));
+        count += line.isEmpty() ? 1 : 0;
         insert(line, word);
         noteMark(word);
         if (lowestDated(line).equals(word)) {

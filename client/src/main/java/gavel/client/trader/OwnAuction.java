@@ -28,7 +28,7 @@ final class OwnAuction {
     final Survey survey;
 
     final Direct direct = new Direct(this);
-    final SweptBooks sweptBooks = new SweptBooks(this);
+    final History history = new History(this);
 
     /** Thousands of callers may ask at once, and need not take turns for it. */
     private volatile Optional<Terms> terms = Optional.empty();

@@ -65,13 +65,16 @@ final class Saving {
             return saved(() -> commit.stream().map(this::row).toList());
         } finally {
             auction.trader.booksUnderWay.remove(auction.id);
-            Thread.startVirtualThread(auction.sweptBooks::letGo);
         }
     }
 
     private Saved saved(Supplier<List<Saved.Row>> judge) {
-        Saved saved = auction.look(view ->
-                new Saved(judge.get(), stored.timing().dateNs() - CarriedTime.AHEAD.toNanos(), auction.alerts(view)));
+        Saved saved = auction.look(view -> {
+            if (auction.history.isDue(view)) {
+                var _ = auction.history.letGoSoon();
+            }
+            return new Saved(judge.get(), stored.timing().dateNs() - CarriedTime.AHEAD.toNanos(), auction.alerts(view));
+        });
         auction.store.keepLearnt();
         if (metAnOrder) {
             var _ = auction.survey.start(Survey.Depth.TIME);

@@ -1,5 +1,8 @@
 package gavel.client.trader;
 
+import gavel.protocol.lane.CertifiedHeader;
+import java.util.function.Predicate;
+import java.util.function.Function;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -14,18 +17,22 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Spares a new process the account's earlier books. Its file has the facts of the outbox and the cache up to some point, but for
- * the members of books that a later one has swept. Those cannot change what stands, and {@link Stores.Store#recall} reads them
+ * Spares a new process the account's history. Its file has the facts of the outbox and the cache up to some point, but for
+ * the members of books that a later one has swept, and {@link Buried} entries. Those cannot change what stands, and {@link Stores.Store#recall} reads them
  * for whatever else needs them. It is guarded as words are.
  */
 final class Shortcut {
-    /** Fewer members are read in no time. */
+    /** Fewer entries are read in no time. */
     static final int WORTH_IT = 1_000;
 
     private final Path path;
     private final Journal outbox;
     private final Journal cache;
     private List<Fact> recent = new ArrayList<>();
+
+    // How many of those are entries outside sets, and how many were left after the last try to write.
+    private int singles;
+    private int singlesKept;
 
     /** Hashes of the lot and amount of each bid that has been left out: with its mark, and with its line. */
     private SlotPrefixes said = SlotPrefixes.NONE;
@@ -55,7 +62,13 @@ final class Shortcut {
     void note(Fact fact) {
         if (!(fact instanceof Fact.Past)) {
             recent.add(fact);
+            singles += entry(fact).filter(entry -> !entry.isMember(0)).isPresent() ? 1 : 0;
         }
+    }
+
+    /** Whether most single entries may be buried. Each try costs a pass over all lines, so they must have doubled since the last. */
+    boolean isDue(int lines) {
+        return singles > WORTH_IT + 4 * lines && singles > 2 * singlesKept;
     }
 
     void forget(Set<Fact> facts) {
@@ -75,25 +88,36 @@ final class Shortcut {
                                 || names.stream().anyMatch(name -> said.has(with(words, name)))));
     }
 
-    /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
-    boolean write(long revision, SlotPrefixes slots, List<Fact.Tie> ties) {
+    /**
+     * Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out.
+     *
+     * @param slotOf gives an entry's
+     */
+    boolean write(long revision, Set<Digest> buried, Function<Entries, Digest> slotOf, SlotPrefixes slots, List<Fact.Tie> ties) {
+        Predicate<Entries> isPast = entry -> entry.isMember(0) ? entry.revision(0) < revision : !buried.isEmpty() && buried.contains(slotOf.apply(entry));
         LongStream.Builder hashes = LongStream.builder();
         List<Fact> kept = new ArrayList<>();
         for (Fact fact : recent) {
             switch (fact) {
-                case Fact.Sealed it
-                when isSwept(it.entry(), revision) ->
-                    hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
-                case Fact.Found it
-                when isSwept(it.entry(), revision) ->
-                    hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
+                case Fact.Sealed it when isPast.test(it.entry()) -> hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
+                case Fact.Found it when isPast.test(it.entry()) -> hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
+                case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> all) -> {
+                    List<Fact.Leaf> leaves = all.stream().filter(leaf -> !buried.contains(leaf.slot())).toList();
+                    if (!leaves.isEmpty()) {
+                        kept.add(new Fact.Receipts(certificate, leaves));
+                    }
+                }
                 default -> kept.add(fact);
             }
         }
+        singlesKept = singles;
         if (recent.size() - kept.size() < WORTH_IT) {
             return false;
         }
-        recent = kept;
+        recent = new ArrayList<>();
+        singles = 0;
+        kept.forEach(this::note);
+        singlesKept = singles;
         said = said.plus(hashes.build());
         Fact past = new Fact.Past(outbox.position(), cache.position(), revision, slots.encode(), said.encode(), ties);
         try {
@@ -104,8 +128,12 @@ final class Shortcut {
         return true;
     }
 
-    private static boolean isSwept(Entries entry, long revision) {
-        return entry.isMember(0) && entry.revision(0) < revision;
+    private static Optional<Entries> entry(Fact fact) {
+        return switch (fact) {
+            case Fact.Sealed it -> Optional.of(it.entry());
+            case Fact.Found it -> Optional.of(it.entry());
+            default -> Optional.empty();
+        };
     }
 
     private static LongStream hashes(Entries row, String lot, Optional<Ask> ask) {

@@ -151,7 +151,9 @@ final class Stores {
 
         /** Puts what has been learnt in the cache, and does not wait for the disk. What a crash loses of it is asked for again. */
         void keepLearnt() {
-            var _ = cache.flush(false);
+            if (cache.hasKept()) {
+                var _ = cache.flush(false);
+            }
         }
 
         /** Reads what the {@link Shortcut} left out, if it left out anything. Only inside a look. */
@@ -169,9 +171,14 @@ final class Stores {
         }
 
         /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. Returns whether that was worth it. */
-        boolean cutShortAt(long revision, List<Fact.Tie> ties) {
+        boolean cutShortAt(long revision, List<Fact.Tie> ties, Set<Digest> buried) {
             words().keepTies(revision, ties);
-            return shortcut.write(revision, words.slots(), ties);
+            return shortcut.write(revision, buried, entry -> entry.slot(auction, shard, 0), words.slots(), ties);
+        }
+
+        /** Whether that is worth trying for single entries alone. Only inside a look. */
+        boolean hasLongHistory() {
+            return shortcut.isDue(words().lines().count());
         }
 
         /**

@@ -99,7 +99,7 @@ final class Words {
     }
 
     boolean isWithdrawn(String lot) {
-        return withdrawnLots.contains(lot);
+        return !withdrawnLots.isEmpty() && withdrawnLots.contains(lot);
     }
 
     /** Takes note of its rules, and of the lots that the exchange has withdrawn. The {@link Catalogue} is what stores them. */
@@ -193,7 +193,7 @@ final class Words {
         return recalls;
     }
 
-    /** Whether a {@link Shortcut} has left out earlier books. */
+    /** Whether a {@link Shortcut} has left out earlier books, or {@link Buried} entries. */
     boolean lacksPast() {
         return lacksPast;
     }
@@ -213,12 +213,12 @@ final class Words {
     }
 
     /** Leaves it as a new process finds it, once a {@link Shortcut} has been written. */
-    void forgetPast() {
+    void forgetPast(Set<Digest> buried) {
         if (needsPast() || !hasOneKey()) {
             return;
         }
         var _ = slots();
-        Predicate<Word> isSwept = word -> word.isInSet() && word.precedence.revision() < horizon;
+        Predicate<Word> isSwept = word -> word.isInSet() ? word.precedence.revision() < horizon : buried.contains(word.slot);
         Stream.of(bySlot.values(), unproven).forEach(words -> words.removeIf(isSwept));
         sets.forgetBelow(horizon);
         LineIndex all = lines;
@@ -226,7 +226,7 @@ final class Words {
         lines.setHasMarks(all.hasMarks());
         Stream.concat(bySlot.values().stream(), all.books().stream().filter(isSwept.negate()))
                 .forEach(lines::add);
-        holdings.touchAll();
+        falseLinks.forget(buried);
         lacksPast = true;
     }
 

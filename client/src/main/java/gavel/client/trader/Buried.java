@@ -1,0 +1,42 @@
+package gavel.client.trader;
+
+import gavel.wire.Digest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the single entries that are only history. A line keeps its words down to the first with a receipt that differs from what
+ * stands: they give its rank in a tie, and the bid that a withdrawal ended. It also keeps one bid for each reference that it has had,
+ * so that a name finds what it did, and whatever lacks a receipt.
+ */
+final class Buried {
+    private Buried() {}
+
+    /** Their slots. In listings before 6.0.0, and across keys, an earlier word can bear on a later one, so there are none. */
+    static Set<Digest> in(Words listing) {
+        Set<Digest> slots = new HashSet<>();
+        if (!listing.mayHaveChosenLines() && listing.hasOneKey()) {
+            listing.lines().lots().forEach(lot -> listing.on(lot).values().forEach(line -> add(line, slots)));
+        }
+        return slots;
+    }
+
+    private static void add(List<Word> line, Set<Digest> slots) {
+        Set<Map.Entry<Long, String>> names = new HashSet<>();
+        Word firm = null;
+        boolean isPast = false;
+        for (Word word : line) {
+            if (word.isProven()) {
+                boolean isSingle = !word.isInSet() && !word.sweeps();
+                boolean hasNewName = isSingle && !word.isWithdrawal() && names.add(Map.entry(word.name(), word.reference));
+                if (isPast && isSingle && !hasNewName) {
+                    slots.add(word.slot);
+                }
+                firm = firm == null ? word : firm;
+                isPast |= !firm.saysTheSame(word);
+            }
+        }
+    }
+}
