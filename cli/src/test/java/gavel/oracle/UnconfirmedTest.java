@@ -7,6 +7,18 @@ import org.junit.jupiter.api.Test;
 /** An instruction with no receipt keeps its date, is given as far as its folder knows, and is sent by nothing else. */
 class UnconfirmedTest {
     @Test
+    void aProgramWithANewKeyAsksWhichKeyCountsBeforeItPuts() {
+        Transcript.check("""
+                main java> put DE 50x90
+                revoke
+                main java outage> put DE 20x60
+                exits 3
+                main java> put DE 30x70
+                stands DE 30x70
+                """);
+    }
+
+    @Test
     void aResentChangeDoesNotOverrideALaterOne() {
         check("""
                 main> place north 30

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.client.ClusterException;
 import gavel.client.clock.CarriedTime;
 import gavel.client.clock.Moment;
@@ -28,6 +29,9 @@ final class Direct {
     private final OwnAuction auction;
     private final Queue<Given> waiting = new ConcurrentLinkedQueue<>();
     private final Rounds<Boolean> rounds = new Rounds<>(this::serve);
+
+    /** The folder's newest key at the last read. Only rounds use it. */
+    private Optional<VerifyingKey> askedWith = Optional.empty();
 
     Direct(OwnAuction auction) {
         this.auction = auction;
@@ -80,10 +84,16 @@ final class Direct {
             return true;
         }
         Command.requireOpen(auction.info());
-        if (auction.trader.keys.reloadIfChanged() || time(Moment.now()).isEmpty() || !auction.isAdmitted()) {
+        VerifyingKey newest = auction.trader.keys.current().getFirst().verifyingKey();
+        // The exchange may have revoked the one that the folder knows the listing to take.
+        boolean isKeyKnown = auction.admittedKey()
+                .filter(key -> key.equals(newest) || askedWith.equals(Optional.of(newest)))
+                .isPresent();
+        if (!isKeyKnown || time(Moment.now()).isEmpty()) {
             CompletableFuture<Survey.Reading> reading = auction.survey.start(Depth.TIME);
             var _ = Command.orNotSent(auction::terms);
             Command.require(auction, Survey.await(reading));
+            askedWith = Optional.of(newest);
             if (time(Moment.now()).isEmpty()) {
                 throw new NotSent(new ClusterException(false, "the validators took too long to give their time"));
             }

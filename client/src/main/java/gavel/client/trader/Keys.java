@@ -32,13 +32,12 @@ final class Keys {
         loaded = changed;
     }
 
-    /** The same if the folder's list of files has changed, which is far cheaper to tell. Returns whether it has another key. */
-    boolean reloadIfChanged() {
-        int before = keys.size();
+    /** Newest first, after a {@link #reload} if the folder's list of files has changed, which is far cheaper to tell. */
+    List<SigningKey> current() {
         if (!changed().equals(loaded)) {
             reload();
         }
-        return before > 0 && keys.size() != before;
+        return newestFirst();
     }
 
     private FileTime changed() {

@@ -58,7 +58,7 @@ final class OwnAuction {
                 .filter(words -> words.auction().equals(id) || !words.isOld())
                 .toList();
         AuctionInfo info = info();
-        Optional<VerifyingKey> key = admission().map(AccountInfo.Admission::key);
+        Optional<VerifyingKey> key = admittedKey();
         listings.stream()
                 .filter(words -> !words.hasOneKey() || words.needsPast())
                 .forEach(words -> trader.stores.of(words.auction()).recall());
@@ -125,8 +125,8 @@ final class OwnAuction {
     }
 
     /** As the folder last heard. */
-    boolean isAdmitted() {
-        return admission().isPresent();
+    Optional<VerifyingKey> admittedKey() {
+        return admission().map(AccountInfo.Admission::key);
     }
 
     /** Whether it was listed before 4.0.0. */
