@@ -146,6 +146,11 @@ class DirectInstructionsTest {
         assertThatThrownBy(() -> next.place(List.of(wish("north", 2, 11)), Consent.NONE, Progress.NONE))
                 .hasMessageContaining("given before");
         assertThat(next.statement(Progress.NONE).earlier()).hasSize(1_499);
+
+        player.postpone(Player.LOTS);
+        Bids later = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+        assertThatThrownBy(() -> later.place(List.of(wish("north", 2, 11)), Consent.NONE, Progress.NONE))
+                .hasMessageContaining("given before");
     }
 
     private static void assertSaved(CompletableFuture<Saved> answer) {

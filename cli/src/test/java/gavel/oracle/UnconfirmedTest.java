@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class UnconfirmedTest {
     @Test
     void aProgramWithANewKeyAsksWhichKeyCountsBeforeItPuts() {
-        Transcript.check("""
+        check("""
                 main java> put DE 50x90
                 revoke
                 main java outage> put DE 20x60

@@ -51,6 +51,7 @@ record Manual(Reading reading) {
         boolean goesAhead = canBegin && !hasMistake() && (!isTurnedAway() || given().mayAskNothing());
         return Stream.of(
                         onlyIf(hasMistake(), Stop.MISFIT),
+                        onlyIf(given().rows().stream().anyMatch(row -> addressed.lacks(row.lot())), Stop.MISFIT),
                         onlyIf(mayGiveUp, Stop.NO_QUORUM),
                         onlyIf(!terms().isOpen() || isBehind(), Stop.REFUSED),
                         goesAhead

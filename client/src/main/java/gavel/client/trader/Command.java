@@ -68,9 +68,10 @@ final class Command {
     }
 
     Plan plan() {
-        prepare();
-        CompletableFuture<Reading> read = auction.survey.start(Depth.WHOLE);
-        Reading reading = auction.canPlanByTheFolder() ? Survey.await(read, PREVIEW) : Survey.await(read);
+        Reading reading = prepared(() -> {
+            CompletableFuture<Reading> read = auction.survey.start(Depth.WHOLE);
+            return auction.canPlanByTheFolder() ? Survey.await(read, PREVIEW) : Survey.await(read);
+        });
         requireOpen(auction.info());
         if (reading.refusal().isPresent() || !auction.canPlanByTheFolder()) {
             require(auction, reading);
@@ -81,8 +82,7 @@ final class Command {
     }
 
     Outcome send(Caller caller, Progress progress, Duration patience) {
-        prepare();
-        Reading reading = isDirect() ? readIfQuick(caller) : readWhole();
+        Reading reading = prepared(() -> isDirect() ? readIfQuick(caller) : readWhole());
         require(auction, reading);
         if (request instanceof Request.Again) {
             requireCancellations();
@@ -116,11 +116,16 @@ final class Command {
         }
     }
 
-    private void prepare() {
+    /** New bids are compared with the past of cancelled listings too, and only the read may tell that there are any. */
+    private Reading prepared(Supplier<Reading> read) {
         requireOpen(auction.info());
-        if (request instanceof Request.Place(List<Wish> wishes)) {
-            auction.expect(wishes);
+        if (!(request instanceof Request.Place(List<Wish> wishes))) {
+            return read.get();
         }
+        int listings = auction.trader.catalogue.lineage(auction.id).size();
+        auction.expect(wishes);
+        Reading reading = read.get();
+        return auction.trader.catalogue.lineage(auction.id).size() > listings ? prepared(read) : reading;
     }
 
     private boolean isDirect() {
