@@ -1,7 +1,5 @@
 package gavel.cli;
 
-import gavel.client.trader.Statement;
-import gavel.client.trader.OwnBid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +9,12 @@ import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome.Conclusion;
+import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Put;
 import gavel.client.trader.Saved;
 import gavel.client.trader.Saved.Verdict;
+import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;

@@ -55,7 +55,10 @@ record Placing(Reading reading, Row row, Place line) {
         // The manual does not say whether a bid whose replacement is unconfirmed still has its reference.
         boolean mayStop = isStale(false)
                 || reading.firm().standing().entrySet().stream()
-                        .anyMatch(other -> other.getKey().lot().equals(row.lot()) && !other.getKey().equals(line) && other.getValue().hasReferenceOf(row) && !isSet(other.getKey()))
+                        .anyMatch(other -> other.getKey().lot().equals(row.lot())
+                                && !other.getKey().equals(line)
+                                && other.getValue().hasReferenceOf(row)
+                                && !isSet(other.getKey()))
                 || isStoppedBy(reading.uncommittedBooks().flatMap(book -> book.bids().entrySet().stream()));
         return mayStop ? Stream.of(placed, Stop.MISFIT) : Stream.of(placed);
     }

@@ -32,6 +32,8 @@ public final class CarriedTime {
     private volatile List<Heard> heard = List.of();
 
     /**
+     * Takes what a quorum has vouched for.
+     *
      * @param passedNs a time that an honest clock has passed by now
      * @param asked a moment before which no honest validator can have given it
      */

@@ -30,7 +30,8 @@ final class Buried {
         for (Word word : line) {
             if (word.isProven()) {
                 boolean isSingle = !word.isInSet() && !word.sweeps();
-                boolean hasNewName = isSingle && !word.isWithdrawal() && names.add(Map.entry(word.name(), word.reference));
+                boolean hasNewName =
+                        isSingle && !word.isWithdrawal() && names.add(Map.entry(word.name(), word.reference));
                 if (isPast && isSingle && !hasNewName) {
                     slots.add(word.slot);
                 }

@@ -1,11 +1,11 @@
 package gavel.client.trader;
 
-import gavel.crypto.sign.VerifyingKey;
 import gavel.client.ClusterException;
 import gavel.client.clock.CarriedTime;
 import gavel.client.clock.Moment;
 import gavel.client.clock.TimeBounds;
 import gavel.client.trader.Survey.Depth;
+import gavel.crypto.sign.VerifyingKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

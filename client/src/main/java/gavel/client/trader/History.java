@@ -1,13 +1,13 @@
 package gavel.client.trader;
 
-import java.util.concurrent.CompletableFuture;
 import gavel.wire.Digest;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Set;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
@@ -51,7 +51,8 @@ final class History {
 
     /** Whether single entries make {@link #letGo} worth its while. That holds up instructions, so it waits out the last minutes. Only inside a look. */
     private boolean isLong() {
-        return !hasVoidRows && auction.store.hasLongHistory()
+        return !hasVoidRows
+                && auction.store.hasLongHistory()
                 && auction.info().closeNs() - auction.trader.client.clock().guessNs() > RUSH.toNanos();
     }
 
@@ -81,7 +82,10 @@ final class History {
 
     /** Only inside a look. */
     boolean isDue(View view) {
-        return lastBook(view).filter(book -> book.precedence.revision() > triedRevision).isPresent() || isLong();
+        return lastBook(view)
+                        .filter(book -> book.precedence.revision() > triedRevision)
+                        .isPresent()
+                || isLong();
     }
 
     private static Optional<Word> lastBook(View view) {
@@ -93,7 +97,8 @@ final class History {
     private boolean cutShort(View view) {
         Optional<Word> book = lastBook(view);
         triedRevision = book.map(commit -> commit.precedence.revision()).orElse(BELOW_ANY_BOOK);
-        List<Word> members = book.map(commit -> view.present().sets().membersOf(commit.slot)).orElse(List.of());
+        List<Word> members =
+                book.map(commit -> view.present().sets().membersOf(commit.slot)).orElse(List.of());
         List<Fact.Tie> ties = new ArrayList<>();
         for (Word member : members) {
             LineView line = view.line(member.id);

@@ -22,7 +22,7 @@ public final class NotSent extends ClusterException {
         return retrying(_ -> System.nanoTime() - endNs <= 0, once);
     }
 
-    /** @param goesOn is asked after each try. It gets the first failure, which says best what is wrong */
+    /** The same while {@code goesOn} says so after each try. It gets the first failure, which says best what is wrong. */
     public static <T> T retrying(Predicate<NotSent> goesOn, Supplier<T> once) {
         try {
             return once.get();

@@ -5,7 +5,7 @@ public sealed interface Put {
     /** Places the bid, or changes the one on its line. */
     record Bid(Wish wish) implements Put {}
 
-    /** @param name a lot, with or without a line */
+    /** Its name has a lot, with or without a line. */
     record Withdrawal(BidName name) implements Put {
         public Withdrawal {
             if (name.lot().isEmpty() || !name.isOnlyPlace()) {
@@ -19,7 +19,7 @@ public sealed interface Put {
         return new Bid(wish);
     }
 
-    /** @param line empty for all of the lot's lines */
+    /** With an empty line it withdraws all of the lot's bids. */
     static Put withdrawal(String lot, String line) {
         return new Withdrawal(BidName.onLine(lot, line));
     }

@@ -1,11 +1,9 @@
 package gavel.client.trader;
 
-import gavel.protocol.lane.CertifiedHeader;
-import java.util.function.Predicate;
-import java.util.function.Function;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.lane.CertifiedHeader;
 import gavel.wire.Digest;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -93,16 +93,29 @@ final class Shortcut {
      *
      * @param slotOf gives an entry's
      */
-    boolean write(long revision, Set<Digest> buried, Function<Entries, Digest> slotOf, SlotPrefixes slots, List<Fact.Tie> ties) {
-        Predicate<Entries> isPast = entry -> entry.isMember(0) ? entry.revision(0) < revision : !buried.isEmpty() && buried.contains(slotOf.apply(entry));
+    boolean write(
+            long revision,
+            Set<Digest> buried,
+            Function<Entries, Digest> slotOf,
+            SlotPrefixes slots,
+            List<Fact.Tie> ties) {
+        Predicate<Entries> isPast = entry -> entry.isMember(0)
+                ? entry.revision(0) < revision
+                : !buried.isEmpty() && buried.contains(slotOf.apply(entry));
         LongStream.Builder hashes = LongStream.builder();
         List<Fact> kept = new ArrayList<>();
         for (Fact fact : recent) {
             switch (fact) {
-                case Fact.Sealed it when isPast.test(it.entry()) -> hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
-                case Fact.Found it when isPast.test(it.entry()) -> hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
+                case Fact.Sealed it
+                when isPast.test(it.entry()) ->
+                    hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
+                case Fact.Found it
+                when isPast.test(it.entry()) ->
+                    hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
                 case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> all) -> {
-                    List<Fact.Leaf> leaves = all.stream().filter(leaf -> !buried.contains(leaf.slot())).toList();
+                    List<Fact.Leaf> leaves = all.stream()
+                            .filter(leaf -> !buried.contains(leaf.slot()))
+                            .toList();
                     if (!leaves.isEmpty()) {
                         kept.add(new Fact.Receipts(certificate, leaves));
                     }

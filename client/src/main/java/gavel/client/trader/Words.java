@@ -218,7 +218,8 @@ final class Words {
             return;
         }
         var _ = slots();
-        Predicate<Word> isSwept = word -> word.isInSet() ? word.precedence.revision() < horizon : buried.contains(word.slot);
+        Predicate<Word> isSwept =
+                word -> word.isInSet() ? word.precedence.revision() < horizon : buried.contains(word.slot);
         Stream.of(bySlot.values(), unproven).forEach(words -> words.removeIf(isSwept));
         sets.forgetBelow(horizon);
         LineIndex all = lines;
