@@ -131,7 +131,7 @@ final class RollCaller {
         if (!rolling && answered.cardinality() >= self.cluster().quorum()) {
             // Liars can hurry a round, and must not use them all up before this process has caught up.
             int round = rounds;
-            long leastNs = (round - 1) * (round - 1) * Timer.ROLL_LOOK.ns();
+            long leastNs = Timer.ROLL_LOOK.ns() * (round - 1) * (round - 1);
             answered.clear();
             self.host()
                     .after(

@@ -28,7 +28,7 @@ public final class RollWatch {
     private final Map<Digest, AuctionInfo> listed = new LinkedHashMap<>();
     private boolean revoked;
 
-    /** @param honest the machines of every shard */
+    /** The honest machines are those of every shard. */
     public RollWatch(
             Trader trader, VerifyingKey key, List<Machine> honest, Supplier<List<AuctionWatch>> auctions, long nowNs) {
         this.trader = trader;
@@ -47,7 +47,7 @@ public final class RollWatch {
                 });
     }
 
-    /** @param shown the leaves of the entries that this extract and the trader's earlier ones have shown */
+    /** It has been shown the leaves of the entries that this extract and the trader's earlier ones have shown */
     public void require(Extract extract, Set<Digest> shown) {
         EXTRACTS_ARE_CURRENT.require(
                 !revoked || extract.own().isEmpty(), () -> "a revoked key reads " + trader.account());
