@@ -84,10 +84,6 @@ class ReaderTest extends OnScriptedCluster {
     }
 
     /** Each claims to be validator 1. */
-    private Status status(boolean ready) {
-        return new Status(servers.cluster.id(), 1, 0, 0, ready, List.of(), 0, 0);
-    }
-
     @Test
     void soAreTheirRefusalsAndTheirSilence() {
         lieFirst(

@@ -155,7 +155,7 @@ public final class Watch implements AutoCloseable {
         // These belong to the checks, which run one after another.
         private RollQuestion moved;
 
-        /** By how much the validators' time is ahead of the stopwatch, at least. */
+        /** By how much the validators' time is ahead of the stopwatch. The first extract may have been held back, so that counts from the question. */
         private OptionalLong aheadNs = OptionalLong.empty();
 
         /** The stopwatch's time up to which the view is whole. */
@@ -209,12 +209,13 @@ public final class Watch implements AutoCloseable {
             long passedNs = extract.certificate().stampNs(client.cluster());
             long sentNs = passedNs - came.stopwatchNs();
             if (aheadNs.isEmpty()) {
+                aheadNs = OptionalLong.of(passedNs - asked.stopwatchNs());
                 client.rolls().takeTime(extract, asked, came.stopwatchNs());
                 extract.own().ifPresent(_ -> client.rolls().identify(shard, validator, holder));
             } else if (aheadNs.getAsLong() - sentNs < PROMPT.toNanos() && asked.runsTo(came)) {
                 client.clock().carried().hear(passedNs, came.minus(PROMPT));
             }
-            aheadNs = OptionalLong.of(Math.max(sentNs, aheadNs.orElse(sentNs)));
+            aheadNs = OptionalLong.of(Math.max(sentNs, aheadNs.getAsLong()));
             throughNs = Math.max(throughNs, Math.clamp(extract.throughNs(), 0, passedNs) - aheadNs.getAsLong());
 
             verified = Optional.of(

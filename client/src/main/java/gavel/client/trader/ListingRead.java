@@ -78,7 +78,9 @@ record ListingRead(Trader trader, AuctionInfo auction) {
             }
             // A search shows every certified entry, and began after the extract.
             holding.ifPresent(it -> advance(it.cursor(), recalls));
-            if (!auction.hasEnded() && !isIdle) {
+            if (found.isPresent() && !isIdle) {
+                lookUpAmong(shown.orElseThrow(), progress);
+            } else if (found.isEmpty() && !auction.hasEnded()) {
                 lookUp(SINGLES, progress);
             }
             return Optional.empty();
@@ -94,7 +96,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         if (!follows || !shown.question().wants(holding.cursor())) {
             return Optional.empty();
         }
-        Entries news = shown.extract().news().get(shown.extract().holdings().indexOf(holding));
+        Entries news = shown.extract().newsIn(auction.id());
         return Optional.of(FoundEntries.of(
                 auction.id(),
                 trader.shard,
@@ -102,6 +104,26 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                 news,
                 news.count() == 0 ? SlotPrefixes.NONE : knownSlots(),
                 shown.extract().throughNs()));
+    }
+
+    /** A first extract has every entry with a receipt. One that it lacks is often on its way from another command. */
+    private void lookUpAmong(Extracts.Shown shown, Progress progress) {
+        if (!shown.question().known(auction.id()).chains().isEmpty()) {
+            lookUp(SINGLES, progress);
+            return;
+        }
+        Entries all = shown.extract().newsIn(auction.id());
+        trader.sender(auction.id())
+                .lookUp(
+                        inDoubt -> {
+                            Set<Digest> certified = IntStream.range(0, inDoubt.isEmpty() ? 0 : all.count())
+                                    .mapToObj(i -> all.slot(auction.id(), trader.shard, i))
+                                    .collect(Collectors.toSet());
+                            return inDoubt.stream()
+                                    .filter(word -> certified.contains(word.slot))
+                                    .toList();
+                        },
+                        progress);
     }
 
     private boolean isNoNews(FoundEntries found) {

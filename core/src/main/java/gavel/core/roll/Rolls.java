@@ -29,6 +29,9 @@ public final class Rolls {
 
     private static final int MOST_WAITING = 8 * RollMessage.MOST_ASKERS;
 
+    /** So that a few accounts cannot fill the calls. */
+    static final int MOST_FOR_A_KEY = 16;
+
     /** Calls are so many times further apart while receipts are slow. */
     private static final int STRAINED = 4;
 
@@ -60,6 +63,7 @@ public final class Rolls {
         final Kind kind;
         final Deque<Waiter> accounts = new ArrayDeque<>();
         final Deque<Waiter> strangers = new ArrayDeque<>();
+        final Map<Optional<VerifyingKey>, Integer> waitingByKey = new HashMap<>();
         long nextNs = self.host().monotonicNs();
         int underWay;
         boolean due;
@@ -92,11 +96,15 @@ public final class Rolls {
         Gathering gathering = gatherings.computeIfAbsent(kind, Gathering::new);
         Deque<Waiter> queue =
                 asker.key().flatMap(ledger::account).isPresent() ? gathering.accounts : gathering.strangers;
-        if (!self.active() || !self.liveness().hasQuorum() || queue.size() >= MOST_WAITING) {
+        if (!self.active()
+                || !self.liveness().hasQuorum()
+                || queue.size() >= MOST_WAITING
+                || (asker.key().isPresent() && gathering.waitingByKey.getOrDefault(asker.key(), 0) >= MOST_FOR_A_KEY)) {
             then.accept(Optional.empty());
             return;
         }
         queue.add(new Waiter(asker, then));
+        gathering.waitingByKey.merge(asker.key(), 1, Integer::sum);
         plan(gathering);
     }
 
@@ -144,6 +152,8 @@ public final class Rolls {
         for (Deque<Waiter> queue : List.of(gathering.accounts, gathering.strangers)) {
             while (!queue.isEmpty() && waiters.size() < kind.mostAskers) {
                 waiters.add(queue.remove());
+                gathering.waitingByKey.computeIfPresent(
+                        waiters.getLast().asker().key(), (_, count) -> count > 1 ? count - 1 : null);
             }
         }
 

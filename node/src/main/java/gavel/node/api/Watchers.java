@@ -30,6 +30,9 @@ final class Watchers {
 
     private record Name(Caller caller, Digest nonce) {}
 
+    /** What a scan found of the ledger, and of one key's entries. */
+    private record Seen(long atNs, long height, long entries) {}
+
     /** Its fields belong to the pushes' thread. */
     private static final class Watcher {
         final Request request;
@@ -37,8 +40,7 @@ final class Watchers {
         final boolean prompt;
         RollQuestion question;
         long serial;
-        long askedNs = System.nanoTime();
-        long version = -1;
+        Seen pushed = new Seen(System.nanoTime(), -1, 0);
         boolean underWay;
 
         Watcher(Request request, RollQuestion question, boolean prompt) {
@@ -46,6 +48,15 @@ final class Watchers {
             this.question = question;
             this.prompt = prompt;
             this.key = question.signed().orElseThrow().key();
+        }
+
+        /** A busy account is served before it lacks more than an extract has, or it would have to ask a quorum. */
+        boolean isDue(Seen now) {
+            boolean hasNews = prompt
+                    ? now.height() != pushed.height() || now.entries() != pushed.entries()
+                    : now.entries() - pushed.entries() >= Limits.OWN_ENTRIES / 4;
+            Duration quiet = (prompt ? Limits.PROMPT_PUSH : Limits.PUSH).minus(SCAN);
+            return hasNews || now.atNs() - pushed.atNs() >= quiet.toNanos();
         }
     }
 
@@ -129,14 +140,11 @@ final class Watchers {
         long nowNs = System.nanoTime();
         List<Runnable> asks = new ArrayList<>();
         for (Watcher watcher : watchers.values()) {
-            long version = watcher.prompt ? height + rolls.entriesOf(watcher.key) : watcher.version;
-            Duration quiet = watcher.prompt ? Limits.PROMPT_PUSH : Limits.PUSH;
-            if (!watcher.underWay
-                    && (version != watcher.version
-                            || nowNs - watcher.askedNs >= quiet.minus(SCAN).toNanos())) {
+            Seen seen = new Seen(nowNs, height, rolls.entriesOf(watcher.key));
+            if (!watcher.underWay && watcher.isDue(seen)) {
                 watcher.underWay = true;
                 Asker asker = watcher.question.asker(++watcher.serial);
-                asks.add(() -> rolls.ask(Rolls.Kind.PUSH, asker, proof -> onProof(watcher, proof, version, nowNs)));
+                asks.add(() -> rolls.ask(Rolls.Kind.PUSH, asker, proof -> onProof(watcher, proof, seen)));
             }
         }
         backend.onCore(() -> {
@@ -146,12 +154,11 @@ final class Watchers {
     }
 
     /** On the core's thread. Without a proof, the next scan tries again. */
-    private void onProof(Watcher watcher, Optional<Rolls.Proof> proof, long version, long askedNs) {
+    private void onProof(Watcher watcher, Optional<Rolls.Proof> proof, Seen seen) {
         watcher.request.on(pushes, () -> {
             watcher.underWay = false;
             if (proof.isPresent()) {
-                watcher.version = version;
-                watcher.askedNs = askedNs;
+                watcher.pushed = seen;
                 push(watcher, proof.get().extract(watcher.question, watcher.serial));
             }
         });

@@ -36,6 +36,11 @@ public record Extract(
                 .findFirst();
     }
 
+    /** Of an auction in which it has a holding. */
+    public Entries newsIn(Digest auction) {
+        return news.get(holdings().indexOf(holding(auction).orElseThrow()));
+    }
+
     /** What the certificate must be for. It is empty if the rest does not answer the question. */
     public Optional<Digest> statement(RollQuestion question) {
         List<Own.Holding> holdings = holdings();

@@ -1,0 +1,202 @@
+package gavel.client;
+
+import static gavel.client.ScriptedCluster.LIARS;
+import static gavel.client.ScriptedCluster.QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.ScriptedCluster.Asked;
+import gavel.client.clock.Times;
+import gavel.client.net.Frames;
+import gavel.client.read.RollReader;
+import gavel.client.read.Watch;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import gavel.wire.Wire;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What liars can make a client believe by extracts and pushes. The simulator shows what they can get signed. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RollLiarsTest {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final SigningKey KEY = SigningKey.generate(RANDOM);
+    private static final Digest AUCTION = new Digest(1, 2, 3, 4);
+    private static final Schedule TRUE = new Schedule(0, List.of(), Optional.empty());
+    private static final Schedule FALSE = new Schedule(0, List.of(), Optional.of(Digest.ZERO));
+    private static final long HOUR_NS = Duration.ofHours(1).toNanos();
+
+    private final BlockingQueue<Extract> kept = new LinkedBlockingQueue<>();
+    private ScriptedCluster servers;
+    private Network network;
+    private Client client;
+
+    @BeforeEach
+    void start() throws Exception {
+        servers = new ScriptedCluster();
+        network = new Network(servers.cluster);
+        client = network.client();
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+        servers.close();
+    }
+
+    @Test
+    void oneValidatorSuffices() {
+        servers.script = asked -> asked.reply(extract(question(asked), 0, TRUE, now(0)));
+        assertThat(client.reader().successor().join()).isEmpty();
+        assertThat(client.clock().readings()).hasSize(1);
+        assertThat(servers.heard).extracting(Asked::path).containsOnly(Urls.ROLL);
+    }
+
+    @Test
+    void anExtractForAnotherQuestionOrWithTooFewVotesIsPassedOver() {
+        servers.script = asked -> asked.reply(
+                switch (asked.turn()) {
+                    case 0 -> extract(RollQuestion.anonymous(Digest.ZERO), 0, FALSE, now(0));
+                    case 1 -> extract(question(asked), 0, FALSE, now(0).subList(0, QUORUM - 1));
+                    default -> extract(question(asked), 0, TRUE, now(0));
+                });
+        assertThat(client.reader().successor().join()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void liarsAmongTheSignersCannotMoveTheTime(int hours) {
+        long beforeNs = Times.nowNs();
+        servers.script = asked -> asked.reply(extract(question(asked), 0, TRUE, now(hours * HOUR_NS)));
+        assertThat(client.clock().readNs().join()).isBetween(beforeNs - 1_000_000_000L, Times.nowNs());
+    }
+
+    @Test
+    void aWatchLeavesAValidatorThatPushesAFalseExtract() throws Exception {
+        servers.script = onWatch(asked -> {
+            push(asked, extract(question(asked), 0, TRUE, now(0)));
+            if (asked.turn() == 0) {
+                push(asked, extract(question(asked), 1, FALSE, now(0).subList(0, LIARS)));
+            }
+        });
+        try (Watch _ = watch()) {
+            assertThat(List.of(kept.take(), kept.take()))
+                    .extracting(Extract::schedule)
+                    .containsOnly(TRUE);
+            assertThat(servers.validatorsAsked()).hasSize(2);
+        }
+    }
+
+    @Test
+    void aPushThatWasHeldBackIsNotCurrentThoughLiarsDateItAhead() throws Exception {
+        servers.script = onWatch(asked -> {
+            Extract first = extract(question(asked), 0, TRUE, now(HOUR_NS));
+            Extract second = extract(question(asked), 1, TRUE, now(HOUR_NS));
+            CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS).execute(() -> {
+                push(asked, first);
+                push(asked, second);
+            });
+        });
+        try (Watch watch = watch()) {
+            kept.take();
+            kept.take();
+            assertThat(watch.witness()).isEmpty();
+            assertThat(watch.current()).isEmpty();
+        }
+    }
+
+    @Test
+    void aForgedCopyDoesNotHideItsEntry() {
+        Sealer.Value value = Sealer.Value.withdrawal(
+                new Sealer.Bidder(KEY, 0), 0, Line.FIRST, Revision.at(Times.nowNs()), Entries.NO_MARK);
+        Entries entry = new Sealer(servers.cluster, AUCTION).seal(List.of(value), RANDOM);
+        byte[] forged = entry.bytes().clone();
+        forged[Entries.SIGNATURE_AT]++;
+
+        FoundEntries found = FoundEntries.of(
+                AUCTION,
+                0,
+                new AuctionKeys(KEY.verifyingKey(), List.of(), false),
+                Entries.concat(List.of(new Entries(forged), entry, entry)),
+                SlotPrefixes.NONE,
+                0);
+        assertThat(found.entries()).isEqualTo(entry);
+    }
+
+    private Watch watch() {
+        return new Watch(client, 0, true, new Watch.Keeper() {
+                    @Override
+                    public RollReader.Holder holder() {
+                        return new RollReader.Holder("anna", KEY, List.of(), 1);
+                    }
+
+                    @Override
+                    public boolean keep(Extract extract, RollQuestion question) {
+                        return kept.add(extract);
+                    }
+                })
+                .start();
+    }
+
+    private static ScriptedCluster.Script onWatch(ScriptedCluster.Script script) {
+        return asked -> {
+            if (asked.path().equals(Urls.WATCH)) {
+                script.answer(asked);
+            } else {
+                asked.send(204, new byte[0]);
+            }
+        };
+    }
+
+    private static void push(Asked asked, Extract extract) {
+        asked.send(Frames.PART, Wire.encode(extract));
+    }
+
+    private static RollQuestion question(Asked asked) {
+        return Wire.decode(RollQuestion.class, asked.body());
+    }
+
+    /** A quorum's clocks, of which the liars' are so far ahead. */
+    private static List<Long> now(long liarsAheadNs) {
+        return IntStream.range(0, QUORUM)
+                .mapToObj(i -> Times.nowNs() + (i < LIARS ? liarsAheadNs : 0))
+                .toList();
+    }
+
+    private Extract extract(RollQuestion question, long serial, Schedule schedule, List<Long> timesNs) {
+        MerkleTree tree = MerkleTree.of(List.of(question.asker(serial).leaf(Optional.empty())));
+        Digest statement = schedule.statement(tree.root());
+        Boots boots = Boots.none(servers.cluster.size());
+        List<Vote> votes = IntStream.range(0, timesNs.size())
+                .mapToObj(i -> Vote.cast(
+                        servers.cluster, 0, statement, i + 1, timesNs.get(i), boots, servers.identities.get(i)))
+                .toList();
+        return new Extract(serial, schedule, Optional.empty(), List.of(), tree.path(0), Certificate.of(votes));
+    }
+}
