@@ -242,6 +242,7 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 
 | `SetRulesTest.aConditionalChangeOverrides...` | its day is now of V5 | a V6 cut can have no conditional change, and its tally no longer knows the form. The expected statuses are the same |
 | `MarkRulesTest`, four planted bugs | they name the classes to which the rules have moved | the same vectors and invariants |
+| `FloodHeapTest` | its overflow is off the heap, as a validator's is, and 30 MB are truly free in place of 40 to 59 | the overflow's 26 MB were on the heap, and it passed only when the collector had left garbage behind. With `MarkSweepDeadRatio=0`, 3a8ab191 fails the old form too |
 
 ## The reading accounts became real traders
 

@@ -15,4 +15,4 @@ Long lines are sorted by digits first, since every comparison waited for memory.
 
 **Cost.** About 100 bytes of mapped files for each entry of such a lot, while it is judged. Sorting still takes up to about 25 bytes of heap for each, for a moment.
 
-**Tests.** `FloodHeapTest` judges 300,000 such entries with 40 MB of heap free, where the old code ran out. `IntSortTest` counts comparisons.
+**Tests.** `FloodHeapTest` judges 300,000 such entries with 30 MB of heap free, where the old code ran out. `IntSortTest` counts comparisons.

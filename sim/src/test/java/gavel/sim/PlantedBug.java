@@ -548,7 +548,11 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("protocol.bid.LineRules", "break;", "continue;"),
             bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_MARKET)
-                    .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()")
+                    .in("protocol.tally.LineStandings", "lines.tops()", "register.slots()")
+                    .in(
+                            "protocol.tally.LineStandings",
+                            "&& standing(slot) == Standing.FUNDED",
+                            "&& standing(slot).counts()")
                     .in(
                             "protocol.tally.LineStandings",
                             "set(slot, Standing.UNFUNDED)",
@@ -563,7 +567,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "return replica.leaves().batches(skipped).stream().filter(it -> replica.lane(it.id().lane()).isFirm(it.id())).toList();"),
             bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING)
                     .on(Scene.BARS)
-                    .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
+                    .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "noteIfShort(key, mayLackFunds)"),
             bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes")
                     .on(Scene.BARS)
                     .in("protocol.tally.Standing", "return switch (this)", "return this == SUSPENDED || switch (this)")

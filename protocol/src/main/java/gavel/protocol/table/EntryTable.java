@@ -210,7 +210,7 @@ public final class EntryTable {
         rows.prefetch(some, 0, some.length);
         long sum = 0;
         for (int row : some) {
-            sum += row == NONE ? 0 : revision(row);
+            sum += row == NONE ? 0 : details.get(row, REVISION);
         }
         prefetched = sum;
     }
@@ -248,7 +248,9 @@ public final class EntryTable {
     }
 
     public long revision(int row) {
-        return details.get(row, REVISION);
+        // A set's row is more likely to be in the cache.
+        int set = set(row);
+        return set == NONE ? details.get(row, REVISION) : sets.slot(set).w1();
     }
 
     public long tag(int row) {

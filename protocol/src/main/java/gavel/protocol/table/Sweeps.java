@@ -14,9 +14,13 @@ import java.util.BitSet;
 public final class Sweeps {
     private final EntryTable table;
     private final BitSet keys = new BitSet();
+    private final BitSet sweepersOfLots = new BitSet();
 
     /** By set. */
     private final BitSet books = new BitSet();
+
+    /** By the set of a book, the commit of its key's previous one. */
+    private final int[] bookBefore;
 
     /** By key, lot and date. There may be millions, so each is only its row. */
     private final int[] rows;
@@ -32,6 +36,11 @@ public final class Sweeps {
                 (one, other) -> reach(one) != reach(other) ? reach(one) < reach(other) : table.overrides(other, one));
         Arrays.stream(rows).map(table::key).forEach(keys::set);
         Arrays.stream(rows).filter(table::isCommit).map(table::set).forEach(books::set);
+        Arrays.stream(rows).filter(table::isWithdrawal).map(table::key).forEach(sweepersOfLots::set);
+        this.bookBefore = new int[books.length()];
+        Arrays.stream(rows)
+                .filter(table::isCommit)
+                .forEach(book -> bookBefore[table.set(book)] = lastBefore(table.key(book), NO_LOT, table.date(book)));
     }
 
     public boolean isEmpty() {
@@ -45,6 +54,11 @@ public final class Sweeps {
 
     /** Whether a sweep came between these two entries of one line, so that the upper replaces nothing. */
     public boolean parts(int upper, int lower) {
+        if (isInABook(upper) && !sweepersOfLots.get(table.key(upper))) {
+            // Nearly always the lower is in the book before, and then no date need be read.
+            int before = bookBefore[table.set(upper)];
+            return before != NONE && table.set(before) != table.set(lower) && isAbove(before, lower);
+        }
         return keys.get(table.key(upper)) && anyBetween(lower, table.revision(upper), table.tag(upper));
     }
 
@@ -59,7 +73,7 @@ public final class Sweeps {
 
     private boolean anyBetween(int row, long revision, long tag) {
         return isAbove(lastBefore(reach(table.key(row), NO_LOT), revision, tag), row)
-                || isAbove(lastBefore(reach(row), revision, tag), row);
+                || (sweepersOfLots.get(table.key(row)) && isAbove(lastBefore(reach(row), revision, tag), row));
     }
 
     private boolean isAbove(int sweep, int row) {

@@ -5,20 +5,39 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.table.IntSort;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What one shard's slots hid, and the rank that this gives a bid in a tie. Immutable. */
 final class Contents {
+    /** By row, from {@code first} on. Never change the arrays. */
+    record OfRun(int first, long[] cents, int[] mws) {}
+
     final Standings standings;
 
     // By a lane's number, and the place in it.
     final long[][] cents;
     final int[][] mws;
 
+    /** Each pass of the clearing needs them, and every one is far from the cache. */
+    private final Map<HashedPages, OfRun> gathered = new ConcurrentHashMap<>();
+
     Contents(Standings standings, Opened opened) {
         List<LaneId> lanes = standings.register().copies().lanes();
         this.standings = standings;
         this.cents = lanes.stream().map(opened::amounts).toArray(long[][]::new);
         this.mws = lanes.stream().map(opened::megawatts).toArray(int[][]::new);
+    }
+
+    /** Fills the arrays with what the run's rows from {@code first} on publish. */
+    void read(HashedPages run, int first, long[] theirCents, int[] theirMws) {
+        OfRun all = gathered.get(run);
+        if (all == null) {
+            all = run.read(this);
+            gathered.put(run, all);
+        }
+        System.arraycopy(all.cents, first - all.first, theirCents, 0, theirCents.length);
+        System.arraycopy(all.mws, first - all.first, theirMws, 0, theirMws.length);
     }
 
     long cents(int slot) {

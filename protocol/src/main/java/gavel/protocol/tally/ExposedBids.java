@@ -26,19 +26,19 @@ public final class ExposedBids {
         int[] slots = run.slots(first, run.paging.firstRow(run.toLeaf));
         long[] cents = new long[slots.length];
         int[] mws = new int[slots.length];
-        run.read(contents, first, cents, mws);
+        contents.read(run, first, cents, mws);
         int[] keys = new int[slots.length];
         int[] words = new int[groups];
         for (int row = 0; row < slots.length; row++) {
             keys[row] = run.key(first + row);
-            words[keys[row] % groups] += standings.standing(slots[row]) == Standing.FUNDED ? WORDS : 0;
+            words[keys[row] % groups] += run.standing(first + row) == Standing.FUNDED ? WORDS : 0;
         }
         List<LongBuffer> bids =
                 Arrays.stream(words).mapToObj(LongBuffer::allocate).toList();
         for (int lot = run.fromLot, row = 0; lot < run.toLot; lot++) {
             Listing.Lot listed = standings.listing().lots().get(lot);
             for (int end = row + run.paging.rows(lot); row < end; row++) {
-                if (standings.standing(slots[row]) == Standing.FUNDED
+                if (run.standing(first + row) == Standing.FUNDED
                         && cents[row] != Amounts.UNOPENABLE
                         && listed.takes(mws[row])) {
                     bids.get(keys[row] % groups)

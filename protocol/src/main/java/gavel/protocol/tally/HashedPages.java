@@ -27,6 +27,7 @@ public final class HashedPages {
     private final short[] lanes;
     private final int[] places;
     private final int[] keys;
+    private final byte[] standings;
     private final long[] depositsCents;
 
     HashedPages(Paging paging, int fromLot, int toLot) {
@@ -41,6 +42,7 @@ public final class HashedPages {
         this.slots = new int[paging.firstRow(toLeaf) - fromRow];
         this.lanes = new short[slots.length];
         this.places = new int[slots.length];
+        this.standings = new byte[slots.length];
         this.keys = new int[slots.length];
         this.depositsCents = new long[slots.length];
         PageEncoder encoder = new PageEncoder(paging);
@@ -59,6 +61,10 @@ public final class HashedPages {
 
     int key(int row) {
         return keys[row - fromRow];
+    }
+
+    Standing standing(int row) {
+        return Standing.numbered(standings[row - fromRow]);
     }
 
     long depositCents(int row) {
@@ -85,12 +91,17 @@ public final class HashedPages {
         return Arrays.copyOfRange(slots, from - fromRow, to - fromRow);
     }
 
-    /** Fills the arrays with what the rows from {@code first} on publish. */
-    void read(Contents contents, int first, long[] cents, int[] mws) {
-        for (int i = 0, at = first - fromRow; i < cents.length; i++, at++) {
-            cents[i] = lanes[at] == NO_LANE ? Amounts.UNOPENABLE : contents.cents[lanes[at]][places[at]];
-            mws[i] = lanes[at] == NO_LANE ? 0 : contents.mws[lanes[at]][places[at]];
+    /** What its rows publish. */
+    Contents.OfRun read(Contents contents) {
+        long[] cents = new long[slots.length];
+        int[] mws = new int[slots.length];
+        for (int at = 0; at < cents.length; at++) {
+            cents[at] = lanes[at] == NO_LANE ? Amounts.UNOPENABLE : contents.cents[lanes[at]][places[at]];
         }
+        for (int at = 0; at < mws.length; at++) {
+            mws[at] = lanes[at] == NO_LANE ? 0 : contents.mws[lanes[at]][places[at]];
+        }
+        return new Contents.OfRun(fromRow, cents, mws);
     }
 
     /** A lot at a time, so that its rows are fetched from memory once. */
@@ -109,14 +120,16 @@ public final class HashedPages {
     }
 
     private void locate(int from, int to) {
-        Standings standings = paging.standings();
+        Register register = paging.standings().register();
         for (int at = from; at < to; at++) {
             int slot = slots[at];
             Copies.Copy copy = copies.get(slot);
-            lanes[at] = standings.standing(slot).counts() ? (short) copy.lane() : NO_LANE;
+            Standing standing = paging.standings().standing(slot);
+            lanes[at] = standing.counts() ? (short) copy.lane() : NO_LANE;
             places[at] = copy.place();
-            keys[at] = standings.register().key(slot);
-            depositsCents[at] = standings.register().depositCents(slot);
+            standings[at] = (byte) standing.ordinal();
+            keys[at] = register.key(slot);
+            depositsCents[at] = register.depositCents(slot);
         }
     }
 }

@@ -2,6 +2,7 @@ package gavel.protocol.tally;
 
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.market.RadixOrder;
 import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,14 +27,16 @@ final class LineStandings extends Standings {
 
         IntStream.range(0, cut.lots()).filter(auction::isWithdrawn).forEach(this::withdraw);
         incomplete.stream().forEach(slot -> setIfWellSigned(slot, Standing.INCOMPLETE));
+        BitSet mayLackFunds = new BitSet();
         accountKeys().forEach(key -> {
             switch (auction.bidders().status(cut.table().keyWithNumber(key))) {
-                case ADMITTED -> fund(key);
+                case ADMITTED -> noteIfShort(key, mayLackFunds);
                 case REVOKED -> bar(key, Standing.REVOKED);
                 case SUSPENDED -> bar(key, Standing.SUSPENDED);
                 case UNKNOWN -> throw new IllegalStateException("the key of " + name(key) + " has no status");
             }
         });
+        fund(mayLackFunds);
     }
 
     @Override
@@ -49,14 +52,39 @@ final class LineStandings extends Standings {
         return LineRules.tieEntry(lines, bid, amountCents);
     }
 
-    /** Most accounts could pay for every entry that they ever sent, and their slots are not visited. */
-    private void fund(int key) {
+    private void noteIfShort(int key, BitSet keys) {
         if (!hasCreditLimit() && register.totalDepositsCents(key) > fundsCents(key)) {
-            int[] standing = Arrays.stream(register.slotsOfKey(key))
-                    .filter(slot -> standing(slot) == Standing.FUNDED)
-                    .toArray();
-            register.sortByRank(standing);
-            LineRules.fund(lines, standing, fundsCents(key), slot -> set(slot, Standing.UNFUNDED));
+            keys.set(key);
+        }
+    }
+
+    /** Most accounts could pay for every entry that they ever sent. The others' bids are found in the table's order, which is quickest to read. */
+    private void fund(BitSet keys) {
+        if (keys.isEmpty()) {
+            return;
+        }
+        int[] bids = lines.tops()
+                .filter(slot -> keys.get(register.key(slot)) && standing(slot) == Standing.FUNDED)
+                .toArray();
+        long[] owners = new long[bids.length];
+        long[] leftCents = new long[keys.length()];
+        keys.stream().forEach(key -> leftCents[key] = fundsCents(key));
+        for (int at = 0; at < bids.length; at++) {
+            int key = register.key(bids[at]);
+            owners[at] = key;
+            leftCents[key] = Math.max(-1, leftCents[key] - register.depositCents(bids[at]));
+        }
+        int[] byOwner = RadixOrder.rising(owners);
+        for (int from = 0, to = 0; from < bids.length; from = to) {
+            int key = (int) owners[byOwner[from]];
+            while (to < bids.length && owners[byOwner[to]] == key) {
+                to++;
+            }
+            if (leftCents[key] < 0) {
+                int[] own = Arrays.stream(byOwner, from, to).map(at -> bids[at]).toArray();
+                register.sortByRank(own);
+                LineRules.fund(lines, own, fundsCents(key), slot -> set(slot, Standing.UNFUNDED));
+            }
         }
     }
 

@@ -114,10 +114,15 @@ public final class Lines implements LineRules.Table {
     void sweep(Sweeps counting) {
         sweeps = counting;
         if (!counting.isEmpty()) {
-            BitSet tops = (BitSet) slots.clone();
-            tops.andNot(overridden);
-            tops.stream().filter(counting::ends).forEach(overridden::set);
+            tops().filter(counting::ends).forEach(overridden::set);
         }
+    }
+
+    /** The slots that nothing overrides now. */
+    IntStream tops() {
+        BitSet tops = (BitSet) slots.clone();
+        tops.andNot(overridden);
+        return tops.stream();
     }
 
     public void sortDownwards(int[] some) {

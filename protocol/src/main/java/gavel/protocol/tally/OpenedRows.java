@@ -49,7 +49,7 @@ final class OpenedRows {
         this.mws = new int[slots.length];
         this.overLimit = overLimit;
         this.delivery = lot.delivery();
-        run.read(contents, first, cents, mws);
+        contents.read(run, first, cents, mws);
 
         for (int row = 0; row < slots.length; row++) {
             if (!lot.takes(mws[row])) {
@@ -169,7 +169,7 @@ final class OpenedRows {
         return Math.min(Page.ROWS, cents.length - first);
     }
 
-    /** A valid bid is {@link Status#LOST} here, even if it wins. It misses the cache, and a whole lot needs it of only a few rows. */
+    /** A valid bid is {@link Status#LOST} here, even if it wins. */
     private Status status(int row) {
         if (overLimit.get(slots[row])) {
             return Status.UNFUNDED;
@@ -178,7 +178,7 @@ final class OpenedRows {
         long coverCents = delivery.isEmpty() || cents[row] == Amounts.UNOPENABLE
                 ? cents[row]
                 : delivery.get().coverCents(cents[row], mws[row]);
-        return Status.unlessWon(standings.standing(slots[row]), depositCents, coverCents);
+        return Status.unlessWon(run.standing(firstRow + row), depositCents, coverCents);
     }
 
     private boolean isValid(int row) {

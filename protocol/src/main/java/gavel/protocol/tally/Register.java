@@ -239,6 +239,8 @@ public final class Register {
     }
 
     public void sortByRank(int[] numbers) {
+        table.prefetch(numbers, 0, numbers.length);
+        var _ = copies.prefetch(numbers);
         IntSort.sort(numbers, 0, numbers.length, this::ranksBefore);
     }
 

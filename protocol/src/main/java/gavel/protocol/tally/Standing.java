@@ -23,6 +23,12 @@ public enum Standing {
     /** An entry on a lot that the exchange took out of the auction. */
     LOT_WITHDRAWN;
 
+    private static final Standing[] ALL = values();
+
+    static Standing numbered(int ordinal) {
+        return ALL[ordinal];
+    }
+
     /**
      * Whether the entry is its account's word on something for sale. Any other may be a forger's, a thief's or half of a
      * book, and gets no amount and no shares.

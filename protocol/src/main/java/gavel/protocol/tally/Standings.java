@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 public abstract class Standings {
     private static final Domain PAGE_SALT = new Domain("page-salt");
     private static final int NOBODY = -1;
-    private static final Standing[] STANDINGS = Standing.values();
 
     protected final Register register;
 
@@ -81,7 +80,7 @@ public abstract class Standings {
     protected abstract int tieSlot(int bid, IntToLongFunction amountCents);
 
     protected final Standing standing(int slot) {
-        return judged.get(slot) ? STANDINGS[standings[slot]] : Standing.FUNDED;
+        return judged.get(slot) ? Standing.numbered(standings[slot]) : Standing.FUNDED;
     }
 
     protected final void set(int slot, Standing standing) {

@@ -3,7 +3,11 @@ package gavel.protocol.tally;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.table.EntryTable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** The heap's budget counts the register, so what the tally takes beside it must not grow with one account's entries. */
 class FloodHeapTest {
     private static final int LINES = 100_000;
-    private static final int FREE_BYTES = 40 << 20;
+    private static final int FREE_BYTES = 30 << 20;
     private static final int BALLAST_BYTES = 1 << 16;
 
     @Test
@@ -22,6 +26,9 @@ class FloodHeapTest {
                         "-Xmx400m",
                         "-Xmn16m",
                         "-XX:+UseSerialGC",
+                        // A full collection would otherwise leave up to 19 MB of garbage, which later adds to what is
+                        // free.
+                        "-XX:MarkSweepDeadRatio=0",
                         "--add-modules=jdk.incubator.vector",
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
@@ -37,11 +44,20 @@ class FloodHeapTest {
     static final class Day {
         private static final List<byte[]> BALLAST = new ArrayList<>();
 
+        /** As a validator's is. */
+        private static final PagedRows.Overflow OFF_THE_HEAP = new PagedRows.Overflow() {
+            @Override
+            public LongBuffer allocate(int words) {
+                return ByteBuffer.allocateDirect(words * Long.BYTES).asLongBuffer();
+            }
+        };
+
         private Day() {}
 
         public static void main(String[] args) {
             MadeUpDay day = new MadeUpDay(1, 1, new long[] {LINES}, MadeUpDay.Release.V5);
-            Register register = new Register(1, day.auction.rules(), 7).add(flood().batches(day.auction.id()));
+            Register register = new Register(new EntryTable(7, OFF_THE_HEAP), 1, day.auction.rules(), OFF_THE_HEAP)
+                    .add(flood().batches(day.auction.id()));
             fillTheHeap();
 
             Standings standings = Standings.of(register, day.auction, 0);
