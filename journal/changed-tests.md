@@ -238,7 +238,7 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 
 | test | change | why |
 | --- | --- | --- |
-| `LinkedOpeningTest.linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds` | now `...BeforeTheLastBids`. The chunks must still wait at 5 s of 10, where it was 2, and be through at 7.5 s, where it was 4.5 | it pinned the old wait, which [was changed on purpose](the-close.md) |
+| `LinkedOpeningTest.linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds` | the chunks must still wait at 3 s of 10, where it was 2, and be through as the last seconds begin at 5 s, where it was 4.5 | it pinned the old wait, which [was changed on purpose](the-close.md) |
 
 | `SetRulesTest.aConditionalChangeOverrides...` | its day is now of V5 | a V6 cut can have no conditional change, and its tally no longer knows the form. The expected statuses are the same |
 | `MarkRulesTest`, four planted bugs | they name the classes to which the rules have moved | the same vectors and invariants |

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.protocol.tally.ProvedWins;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.net.Call;
@@ -338,10 +339,16 @@ public final class Reader {
                                 call,
                                 reply -> reply.as(Replies.Wins.class)
                                         .proved()
-                                        .map(proved -> verified(proved, proved.verify(cluster, auction.id(), account))
+                                        .map(proved -> verified(proved, isProved(proved, auction.id(), account))
                                                 .wins()))
                         .awaitingResult(auction.closeNs())
                         .proven());
+    }
+
+    private boolean isProved(ProvedWins proved, Digest auction, String account) {
+        return proved.statementFor(auction, account)
+                .filter(statement -> client.certificates().verify(cluster.shardOf(account), statement, proved.certificate()).join())
+                .isPresent();
     }
 
     /** Waits for the result from one validator, also while it is down, until the future is cancelled. */

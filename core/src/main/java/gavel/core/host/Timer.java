@@ -188,7 +188,7 @@ public enum Timer {
     /** The same in the last seconds, when every head that is found late is work for after the close. */
     BETWEEN_LAST_FILINGS(ofMillis(25)),
     /** A chunk that is whole so near the close does not wait for links. */
-    LAST_BIDS(ofSeconds(2)),
+    LAST_BIDS(ofSeconds(1)),
     /** How often a quiet process looks for the chunks that have waited long enough for links. */
     LINK_WAIT(ofSeconds(1)),
     /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */

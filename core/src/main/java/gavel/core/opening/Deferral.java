@@ -89,10 +89,12 @@ final class Deferral {
     }
 
     /**
-     * A chunk waits for seven tenths of the time that is left until the last bids, which do not wait at all. A longer wait
-     * would save shares, but would leave more of them for the close.
+     * A chunk waits for most of the time that is left until the last seconds. In those, when receipts leave little room for
+     * shares, it waits for only a part. A longer wait would save shares, but would leave more of them for the close.
      */
     private boolean isDue(long stampNs, long seenNs) {
-        return seenNs - stampNs >= (closeNs - Timer.LAST_BIDS.ns() - stampNs) / 10 * 7;
+        long earlyNs = (closeNs - Timer.LAST_SECONDS.ns() - stampNs) / 10 * 8;
+        long lateNs = (closeNs - Timer.LAST_BIDS.ns() - stampNs) / 10 * 3;
+        return seenNs - stampNs >= Math.max(earlyNs, lateNs);
     }
 }

@@ -128,7 +128,7 @@ final class HeadFinder {
 
     private void pause() {
         pausing = true;
-        boolean isLate = self.host().wallNs() >= auction.listing().closeNs() - Timer.LAST_BIDS.ns();
+        boolean isLate = self.host().wallNs() >= auction.listing().closeNs() - 2 * Timer.LAST_BIDS.ns();
         self.host().after(isLate ? Timer.BETWEEN_LAST_FILINGS.duration() : Timer.BETWEEN_FILINGS.duration(), () -> {
             pausing = false;
             advance();

@@ -38,11 +38,11 @@ class LinkedOpeningTest {
     }
 
     @Test
-    void linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastBids() {
-        all.agenda.runFor(ofSeconds(5));
+    void linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds() {
+        all.agenda.runFor(ofSeconds(3));
         assertThat(all.sent(Shared.class)).isNotEmpty();
         assertThat(ofTheChain(all)).isEmpty();
-        all.agenda.runFor(ofMillis(2_500));
+        all.agenda.runFor(ofMillis(2_000));
         assertThat(ofTheChain(all)).hasSize(2 * DAY.cluster.quorum());
     }
 

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.Optional;
 import gavel.protocol.Cluster;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
@@ -42,15 +43,18 @@ public record ProvedWins(List<Win> wins, Leaf leaf, MerkleTree.Path path, Certif
     }
 
     public boolean verify(Cluster cluster, Digest auction, String account) {
+        return statementFor(auction, account)
+                .filter(statement -> Checks.certifies(cluster, cluster.shardOf(account), statement, certificate))
+                .isPresent();
+    }
+
+    /** What the account's shard must have certified for these to be its wins. It is empty if nothing would do. */
+    public Optional<Digest> statementFor(Digest auction, String account) {
         boolean isForIt = leaf.account().equals(account)
                 ? leaf.equals(Leaf.of(account, leaf.next(), wins))
                 : wins.isEmpty()
                         && leaf.account().compareTo(account) < 0
                         && (leaf.next().isEmpty() || account.compareTo(leaf.next()) < 0);
-        return isForIt
-                && path.root(leaf.digest())
-                        .filter(root -> Checks.certifies(
-                                cluster, cluster.shardOf(account), statement(auction, root), certificate))
-                        .isPresent();
+        return path.root(leaf.digest()).filter(_ -> isForIt).map(root -> statement(auction, root));
     }
 }
