@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.protocol.tally.ProvedWins;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.net.Call;
@@ -34,6 +33,7 @@ import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.ProvedLot;
 import gavel.protocol.tally.ProvedLots;
+import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
 import gavel.protocol.tally.Win;
@@ -347,7 +347,9 @@ public final class Reader {
 
     private boolean isProved(ProvedWins proved, Digest auction, String account) {
         return proved.statementFor(auction, account)
-                .filter(statement -> client.certificates().verify(cluster.shardOf(account), statement, proved.certificate()).join())
+                .filter(statement -> client.certificates()
+                        .verify(cluster.shardOf(account), statement, proved.certificate())
+                        .join())
                 .isPresent();
     }
 

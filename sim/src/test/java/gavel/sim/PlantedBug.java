@@ -232,6 +232,9 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "core.close.Exclusions",
                             "answers.late().count() == slots.size()",
                             "answers.late().count() > 0"),
+            bug("roots that are seconded on one validator's word", RESULTS_MATCH_THE_MODEL)
+                    .on("false_cuts")
+                    .in("core.tally.Seconder", "roots) >= enough", "roots) >= 1"),
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),

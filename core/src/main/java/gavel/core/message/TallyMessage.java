@@ -55,9 +55,13 @@ public sealed interface TallyMessage extends Message {
         }
     }
 
-    /** A vote, to the whole of the voter's shard. Each process works the statement out for itself. */
+    /**
+     * A vote, to the whole of the voter's shard. Each process works the statement out for itself.
+     *
+     * @param roots what the statement is made of, if a process that is behind may second it
+     */
     @Tag(130)
-    record Signed(Digest auction, Kind kind, Vote vote) implements TallyMessage {}
+    record Signed(Digest auction, Kind kind, List<Digest> roots, Vote vote) implements TallyMessage {}
 
     /** What the sender holds. */
     @Tag(131)

@@ -6,9 +6,9 @@ import gavel.core.host.Timer;
 import gavel.core.message.TallyMessage;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.quorum.Certificate;
-import gavel.protocol.quorum.Vote;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.OpenedPages;
+import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Winners;
 import java.util.List;
@@ -31,7 +31,13 @@ final class AwardsCertifier {
         this.self = self;
         this.auction = auction;
         this.results = results;
-        this.statement = new SharedStatement(self, auction.id(), TallyMessage.Kind.WINNERS);
+        this.statement = new SharedStatement(
+                self,
+                auction.id(),
+                TallyMessage.Kind.WINNERS,
+                roots -> roots.size() == 1
+                        ? Optional.of(ProvedWins.statement(auction.id(), roots.getFirst()))
+                        : Optional.empty());
     }
 
     /**
@@ -62,8 +68,8 @@ final class AwardsCertifier {
         }
     }
 
-    void onVote(int sender, Vote vote) {
-        statement.onVote(sender, vote);
+    void onVote(int sender, TallyMessage.Signed signed) {
+        statement.onVote(sender, signed);
     }
 
     /** Those of lots that are sold whole are small, and stay until later auctions displace them. */
@@ -80,7 +86,10 @@ final class AwardsCertifier {
                         Host.Priority.NORMAL,
                         () -> new Winners(
                                 result, account -> self.cluster().shardOf(account) == self.shard(), divisible),
-                        winners -> statement.open(winners.statement(), certificate -> keep(winners, certificate)));
+                        winners -> statement.open(
+                                winners.statement(),
+                                List.of(winners.root()),
+                                certificate -> keep(winners, certificate)));
     }
 
     private void keep(Winners winners, Certificate certificate) {

@@ -6,9 +6,13 @@ import gavel.protocol.quorum.Ballot;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One statement that every process of this shard works out for itself, signs, and sends to all the others. */
@@ -16,16 +20,25 @@ final class SharedStatement {
     private final Self self;
     private final Digest auction;
     private final TallyMessage.Kind kind;
+    private final Seconder seconder;
 
     /** The latest vote of each validator that was quicker than this one. */
     private final Map<Integer, Vote> early = new TreeMap<>();
 
-    private record Known(Ballot ballot, Consumer<Certificate> onCertified) {}
+    private record Known(Ballot ballot, List<Digest> roots, Consumer<Certificate> onCertified) {}
 
     private @Nullable Known known;
     private int votesSent;
 
+    /** Nobody seconds it. */
     SharedStatement(Self self, Digest auction, TallyMessage.Kind kind) {
+        this(self, auction, kind, _ -> Optional.empty());
+    }
+
+    /** @param statementOf for the {@link Seconder} */
+    SharedStatement(
+            Self self, Digest auction, TallyMessage.Kind kind, Function<List<Digest>, Optional<Digest>> statementOf) {
+        this.seconder = new Seconder(self, auction, kind, statementOf);
         this.self = self;
         this.auction = auction;
         this.kind = kind;
@@ -35,11 +48,15 @@ final class SharedStatement {
         return new TallyMessage.Item(kind, self.shard());
     }
 
-    /** Starts counting, and votes. */
     void open(Digest statement, Consumer<Certificate> onCertified) {
-        known = new Known(new Ballot(self.cluster(), self.shard(), statement), onCertified);
+        open(statement, List.of(), onCertified);
+    }
+
+    /** Starts counting, and votes. */
+    void open(Digest statement, List<Digest> roots, Consumer<Certificate> onCertified) {
+        known = new Known(new Ballot(self.cluster(), self.shard(), statement), roots, onCertified);
         vote();
-        early.forEach(this::onVote);
+        early.forEach(this::count);
         early.clear();
     }
 
@@ -50,7 +67,7 @@ final class SharedStatement {
 
     /** Votes unless it has. */
     void advance() {
-        if (votesSent == 0) {
+        if (known != null && votesSent == 0) {
             vote();
         }
     }
@@ -60,18 +77,27 @@ final class SharedStatement {
      * log, so no later boot can sign another.
      */
     void vote() {
-        if (known != null && self.active()) {
+        if (known == null) {
+            seconder.vote();
+        } else if (self.active()) {
             votesSent++;
             self.broadcast(new TallyMessage.Signed(
-                    auction, kind, self.vote(known.ballot().statement())));
+                    auction, kind, known.roots(), self.vote(known.ballot().statement())));
         }
     }
 
-    void onVote(int sender, Vote vote) {
-        Known now = known;
-        if (now == null) {
-            early.put(sender, vote);
-        } else if (now.ballot().certificate().isEmpty()) {
+    void onVote(int sender, TallyMessage.Signed signed) {
+        if (known == null) {
+            early.put(sender, signed.vote());
+            seconder.onWord(sender, signed.roots());
+        } else {
+            count(sender, signed.vote());
+        }
+    }
+
+    private void count(int sender, Vote vote) {
+        Known now = Objects.requireNonNull(known);
+        if (now.ballot().certificate().isEmpty()) {
             now.ballot().add(sender, vote).ifPresent(now.onCertified());
         }
     }

@@ -15,7 +15,6 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.quorum.Certificate;
-import gavel.protocol.quorum.Vote;
 import gavel.protocol.tally.Certified;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.CertifiedTally;
@@ -27,6 +26,7 @@ import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.RowsStored;
 import gavel.protocol.tally.Settlement;
+import gavel.protocol.tally.Summary;
 import gavel.protocol.tally.Tally;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -114,7 +114,14 @@ public final class Tallying {
         this.onChange = onChange;
         this.certified = new CertifiedValues(self, auction.id(), this::advance);
         this.awards = new AwardsCertifier(self, auction, results);
-        this.outcome = new SharedStatement(self, auction.id(), self.shard() == 0 ? Kind.RESULT : Kind.TALLY);
+        this.outcome = self.shard() == 0
+                ? new SharedStatement(
+                        self,
+                        auction.id(),
+                        Kind.RESULT,
+                        roots -> Summary.ofRoots(auction.id(), self.cluster().shards(), roots)
+                                .map(Summary::statement))
+                : new SharedStatement(self, auction.id(), Kind.TALLY);
         this.storage = new SharedStatement(self, auction.id(), Kind.ROWS_STORED);
         this.passes = Clearing.Pass.ofAwards(auction.listing()).stream()
                 .map(pass -> new ClearingPass(self, auction, pass, certified, this::advance))
@@ -174,16 +181,16 @@ public final class Tallying {
         if (message instanceof TallyMessage.Signed signed
                 && signed.kind() == Kind.WINNERS
                 && from.shard() == self.shard()) {
-            awards.onVote(from.validator(), signed.vote());
+            awards.onVote(from.validator(), signed);
         }
         if (stopped || settled()) {
             return;
         }
         switch (message) {
-            case TallyMessage.Signed(var _, Kind kind, Vote vote) -> {
+            case TallyMessage.Signed signed -> {
                 for (SharedStatement statement : statements) {
-                    if (statement.item().equals(new Item(kind, from.shard()))) {
-                        statement.onVote(from.validator(), vote);
+                    if (statement.item().equals(new Item(signed.kind(), from.shard()))) {
+                        statement.onVote(from.validator(), signed);
                     }
                 }
             }
@@ -276,22 +283,25 @@ public final class Tallying {
             open(() -> {
                 if (self.shard() != 0) {
                     Tally tally = Tally.merge(tallies);
-                    return new Proposal(tally.statement(), certificate -> new CertifiedTally(tally, certificate));
+                    return new Proposal(
+                            tally.statement(), List.of(), certificate -> new CertifiedTally(tally, certificate));
                 }
                 Result result = Result.merge(auction, reserveCents, cleared, tallies);
+                Summary summary = result.summary();
                 return new Proposal(
-                        result.summary().statement(), certificate -> new CertifiedResult(result, certificate));
+                        summary.statement(), summary.roots(), certificate -> new CertifiedResult(result, certificate));
             });
         }
     }
 
-    private record Proposal(Digest statement, Function<Certificate, Certified> certify) {}
+    private record Proposal(Digest statement, List<Digest> roots, Function<Certificate, Certified> certify) {}
 
     private void open(Supplier<Proposal> job) {
         self.host().work(Host.Priority.NORMAL, job, proposal -> {
             reach(CloseTimes.Step.VOTE);
             outcome.open(
                     proposal.statement(),
+                    proposal.roots(),
                     certificate -> certified.hold(proposal.certify().apply(certificate)));
         });
     }

@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import java.util.Optional;
 import gavel.protocol.Cluster;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
@@ -8,6 +7,7 @@ import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.MerkleTree;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * All that one account has won in an auction, signed by a quorum of its shard.
@@ -38,7 +38,7 @@ public record ProvedWins(List<Win> wins, Leaf leaf, MerkleTree.Path path, Certif
 
     public record Held(List<Win> wins) {}
 
-    static Digest statement(Digest auction, Digest root) {
+    public static Digest statement(Digest auction, Digest root) {
         return STATEMENT.hash(auction, root);
     }
 

@@ -46,6 +46,10 @@ public final class Winners {
         this.tree = MerkleTree.of(leaves.stream().map(ProvedWins.Leaf::digest).toList());
     }
 
+    public Digest root() {
+        return tree.root();
+    }
+
     /** What the shard signs. */
     public Digest statement() {
         return ProvedWins.statement(auction, tree.root());

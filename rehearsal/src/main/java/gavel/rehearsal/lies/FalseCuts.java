@@ -5,6 +5,7 @@ import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
+import gavel.core.message.TallyMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
@@ -18,6 +19,7 @@ import gavel.protocol.quorum.Ballot;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ import java.util.function.BiConsumer;
 /**
  * Reports nothing, attests every cut, and races the honest to the log with cuts of its own: the least that a quorum's
  * reports allow, or one that is short of that, backdated, or ends on a batch with no certificate. It also asks
- * for signatures that the cut lacks an entry which it most likely has.
+ * for signatures that the cut lacks an entry which it most likely has, and names false roots for its peers to second.
  */
 final class FalseCuts implements Deceit {
     private static final Cut NOTHING = new Cut(List.of());
@@ -47,7 +49,10 @@ final class FalseCuts implements Deceit {
 
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
-        if (!(message instanceof CloseMessage.Sealed || message instanceof CloseMessage.ProposeCut)) {
+        if (message instanceof TallyMessage.Signed signed) {
+            List<Digest> roots = Collections.nCopies(signed.roots().size(), Digest.ZERO);
+            onward.accept(to, new TallyMessage.Signed(signed.auction(), signed.kind(), roots, signed.vote()));
+        } else if (!(message instanceof CloseMessage.Sealed || message instanceof CloseMessage.ProposeCut)) {
             onward.accept(to, message);
         }
     }

@@ -13,6 +13,7 @@ import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
+import gavel.core.message.TallyMessage;
 import gavel.core.tally.Awards;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
@@ -78,6 +79,7 @@ public final class AuctionWatch {
     private final Map<Integer, List<StampedBatch>> cutBatches = new TreeMap<>();
     private final List<Bid> heads = new ArrayList<>();
     private final Set<Result> resultsChecked = new HashSet<>();
+    private final Map<TallyMessage.Item, List<Digest>> signedRoots = new HashMap<>();
     private final Map<Integer, Set<Digest>> lateInShard = new HashMap<>();
 
     /** By the statement that would exclude them. */
@@ -285,6 +287,15 @@ public final class AuctionWatch {
     /** The entries that had a receipt at such a time. */
     Stream<Bid> confirmed(LongPredicate atNs) {
         return receipts.stream().filter(receipt -> atNs.test(receipt.atNs())).map(Acknowledged::bid);
+    }
+
+    /** Whatever an honest process seconds, another has worked out. */
+    void signed(Machine honest, TallyMessage.Signed vote) {
+        List<Digest> first = signedRoots.computeIfAbsent(
+                new TallyMessage.Item(vote.kind(), honest.peer().shard()), _ -> vote.roots());
+        RESULTS_MATCH_THE_MODEL.require(
+                first.equals(vote.roots()) && !first.contains(Digest.ZERO),
+                () -> honest + " signs the roots " + vote.roots());
     }
 
     void requireReadable(int shard, List<Machine> honest) {

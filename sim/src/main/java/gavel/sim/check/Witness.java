@@ -11,6 +11,7 @@ import gavel.core.message.Memory;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
+import gavel.core.message.TallyMessage;
 import gavel.protocol.Edition;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Order;
@@ -93,6 +94,9 @@ public final class Witness implements Network.Tap {
             from.validator().ifPresent(validator -> log.inspect(from, validator));
             from.validator().ifPresent(validator -> requireSmall(from, validator.self(), message));
             eavesdropper.sent(from, message, bytes);
+            if (message instanceof TallyMessage.Signed signed && auctions.containsKey(signed.auction())) {
+                auction(signed.auction()).signed(from, signed);
+            }
             if (message instanceof OpeningMessage.Propose propose) {
                 openers.sent(from, propose);
             }
