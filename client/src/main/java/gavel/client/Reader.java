@@ -341,7 +341,7 @@ public final class Reader {
                                         .proved()
                                         .map(proved -> verified(proved, isProved(proved, auction.id(), account))
                                                 .wins()))
-                        .awaitingResult(auction.closeNs())
+                        .awaitingResult(auction.closeNs()).noticed()
                         .proven());
     }
 

@@ -1,5 +1,7 @@
 package gavel.client;
 
+import java.util.concurrent.CompletableFuture;
+import gavel.client.ask.Inquiry;
 import static gavel.client.ScriptedCluster.LIARS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -181,6 +183,24 @@ class ReaderTest extends OnScriptedCluster {
         }
         result.cancel(false);
         assertThat(polls.getCount()).isZero();
+    }
+
+    @Test
+    void aWaitForWinsLeavesSilentValidatorsLongBeforeAPollEndsAndStaysWithOneThatGivesNotice() throws InterruptedException {
+        CompletableFuture<ScriptedCluster.Asked> held = new CompletableFuture<>();
+        servers.script = asked -> {
+            if (asked.turn() == 2) {
+                asked.notice();
+                held.complete(asked);
+            }
+        };
+        var wins = reader.wins(TRUE, "ann");
+        assertThat(held).succeedsWithin(Inquiry.POLL);
+        Thread.sleep(1_000);
+        assertThat(servers.validatorsAsked()).hasSize(3);
+
+        held.join().reply(new Replies.Wins(Optional.empty()));
+        assertThat(wins).succeedsWithin(SOON).isEqualTo(Optional.empty());
     }
 
     @Test

@@ -103,6 +103,10 @@ public final class ScriptedCluster implements AutoCloseable {
                     new Frames.ReplyHead(head.id(), bytes.length, status, withoutQuorum).bytes(), bytes));
         }
 
+        void notice() {
+            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes()));
+        }
+
         void hangUp() {
             var _ = channel.close();
         }

@@ -1,5 +1,6 @@
 package gavel.client.ask;
 
+import java.util.HashSet;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
@@ -36,6 +37,7 @@ public final class Inquiry<T> {
 
     public static final Duration PATIENCE = Duration.ofMillis(600);
 
+    private static final Duration NOTICE_WITHIN = Duration.ofMillis(400);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
     private static final Duration LONGEST = Duration.ofMillis(Limits.LONGEST_WAIT_MS + 5_000);
 
@@ -76,6 +78,7 @@ public final class Inquiry<T> {
     private int fewest;
     private boolean makingDo;
     private boolean polling;
+    private boolean expectsNotices;
     private long lateFromNs = Long.MAX_VALUE;
     private int atOnce = 1;
     private Round round = new Round(0);
@@ -100,6 +103,9 @@ public final class Inquiry<T> {
 
         /** Those in flight whose replies are here and being checked. They are not overdue. */
         final Set<Integer> inHand = ConcurrentHashMap.newKeySet();
+
+        /** Those in flight that owe a notice. */
+        final Set<Integer> unnoticed = new HashSet<>();
 
         int overdue;
         int heard;
@@ -148,6 +154,12 @@ public final class Inquiry<T> {
     public Inquiry<T> awaitingResult(long closeNs) {
         lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
         return patiently();
+    }
+
+    /** For a long poll that validators answer with a notice at once. One that sends none is not waited for. */
+    public Inquiry<T> noticed() {
+        expectsNotices = true;
+        return this;
     }
 
     /** Asks further validators until the answers that agree also pass {@code suffice}, as any 2(2q - n) - 1 must. */
@@ -270,8 +282,11 @@ public final class Inquiry<T> {
 
     private void ask(Round asked, int validator) {
         asked.flying.add(validator);
+        if (expectsNotices) {
+            awaitNotice(asked, validator);
+        }
         var _ = links.to(validator)
-                .call(call)
+                .call(call, () -> asked.unnoticed.remove(validator))
                 .whenComplete((_, _) -> asked.inHand.add(validator))
                 .thenApplyAsync(reply -> weigh(asked, validator, reply))
                 .exceptionally(error -> () -> trouble =
@@ -281,12 +296,25 @@ public final class Inquiry<T> {
                             count.run();
                             asked.flying.remove(Integer.valueOf(validator));
                             asked.inHand.remove(validator);
+asked.unnoticed.remove(validator);
                             asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
                                 advance();
                             }
                         },
                         links.loop());
+    }
+
+    /** It goes on listening to a silent one, which may only be busy. */
+    private void awaitNotice(Round asked, int validator) {
+        asked.unnoticed.add(validator);
+        var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
+            boolean othersMayBeSilent = asked.overdue < client.cluster().size() - client.cluster().quorum();
+            if (asked.unnoticed.remove(validator) && asked.equals(round) && othersMayBeSilent) {
+                asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
+                advance();
+            }
+        });
     }
 
     /** Does the costly part here, and returns what the loop must then do. */

@@ -13,7 +13,7 @@ import java.util.SequencedMap;
  * who comes later can work out its own from the result and its rows. Safe from any thread.
  */
 public final class Awards {
-    /** @param isPrivate whether an account's wins are for it alone to read */
+    /** They are private if an account's wins are for it alone to read. */
     public record Signed(Winners winners, Certificate certificate, boolean isPrivate) {
         public ProvedWins of(String account) {
             return winners.prove(account, certificate);

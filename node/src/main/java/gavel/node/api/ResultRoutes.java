@@ -88,6 +88,9 @@ final class ResultRoutes {
         String account = Request.parse("the path", () -> Names.check("account", request.path("account")));
         backend.requireHere(account);
         Digest auction = request.auction();
+        if (results.awards().of(auction).isEmpty()) {
+            request.incoming().notice(new byte[0]);
+        }
         BooleanSupplier fromMemory = () -> {
             Optional<Awards.Signed> signed = results.awards().of(auction);
             signed.ifPresent(awards -> replyWithWins(request, access, account, awards));
