@@ -341,7 +341,8 @@ public final class Reader {
                                         .proved()
                                         .map(proved -> verified(proved, isProved(proved, auction.id(), account))
                                                 .wins()))
-                        .awaitingResult(auction.closeNs()).noticed()
+                        .awaitingResult(auction.closeNs())
+                        .noticed()
                         .proven());
     }
 

@@ -1,11 +1,10 @@
 package gavel.client;
 
-import java.util.concurrent.CompletableFuture;
-import gavel.client.ask.Inquiry;
 import static gavel.client.ScriptedCluster.LIARS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.client.ask.Inquiry;
 import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -186,7 +186,8 @@ class ReaderTest extends OnScriptedCluster {
     }
 
     @Test
-    void aWaitForWinsLeavesSilentValidatorsLongBeforeAPollEndsAndStaysWithOneThatGivesNotice() throws InterruptedException {
+    void aWaitForWinsLeavesSilentValidatorsLongBeforeAPollEndsAndStaysWithOneThatGivesNotice()
+            throws InterruptedException {
         CompletableFuture<ScriptedCluster.Asked> held = new CompletableFuture<>();
         servers.script = asked -> {
             if (asked.turn() == 2) {

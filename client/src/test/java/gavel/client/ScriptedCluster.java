@@ -104,7 +104,8 @@ public final class ScriptedCluster implements AutoCloseable {
         }
 
         void notice() {
-            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes()));
+            var _ = channel.writeAndFlush(
+                    Unpooled.wrappedBuffer(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes()));
         }
 
         void hangUp() {

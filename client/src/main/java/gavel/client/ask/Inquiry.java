@@ -1,6 +1,5 @@
 package gavel.client.ask;
 
-import java.util.HashSet;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -296,7 +296,7 @@ public final class Inquiry<T> {
                             count.run();
                             asked.flying.remove(Integer.valueOf(validator));
                             asked.inHand.remove(validator);
-asked.unnoticed.remove(validator);
+                            asked.unnoticed.remove(validator);
                             asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
                                 advance();
@@ -309,7 +309,8 @@ asked.unnoticed.remove(validator);
     private void awaitNotice(Round asked, int validator) {
         asked.unnoticed.add(validator);
         var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
-            boolean othersMayBeSilent = asked.overdue < client.cluster().size() - client.cluster().quorum();
+            boolean othersMayBeSilent =
+                    asked.overdue < client.cluster().size() - client.cluster().quorum();
             if (asked.unnoticed.remove(validator) && asked.equals(round) && othersMayBeSilent) {
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
                 advance();
