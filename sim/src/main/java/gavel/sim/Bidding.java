@@ -153,10 +153,10 @@ final class Bidding implements SimulatedClient.Front {
     }
 
     @Override
-    public Outlook outlook(Machine door, long waitedNs) {
+    public Outlook outlook(Machine door, long leastWaitNs) {
         return fleet.liar(door).isPresent()
                 ? new Outlook(dice.nextInt(), dice.nextInt())
-                : door.validator().orElseThrow().outlook(waitedNs);
+                : door.validator().orElseThrow().outlook(leastWaitNs);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gavel.sim;
 
+import gavel.core.receipt.ClientRequest;
 import gavel.client.Fate;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Errands;
@@ -63,8 +64,8 @@ final class SimulatedClient implements Transport, Errands {
             return 0;
         }
 
-        /** What its notice says of a request that has waited so long. */
-        Outlook outlook(Machine door, long waitedNs);
+        /** What its notice says of a request that will wait at least so long. */
+        Outlook outlook(Machine door, long leastWaitNs);
 
         boolean isValid(CertifiedHeader certificate);
     }
@@ -124,7 +125,7 @@ final class SimulatedClient implements Transport, Errands {
             AtomicBoolean answered = new AtomicBoolean();
             long arrivedNs = agenda.nowNs();
             Runnable notice = () -> {
-                Outlook outlook = front.outlook(door, agenda.nowNs() - arrivedNs);
+                Outlook outlook = front.outlook(door, ClientRequest.toldOfNs(agenda.nowNs() - arrivedNs));
                 tell(() -> {
                     if (!answered.get()) {
                         listener.onOutlook(outlook);

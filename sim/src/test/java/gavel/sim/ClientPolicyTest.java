@@ -37,6 +37,17 @@ class ClientPolicyTest {
         assertThat(rush.entriesForEachBid()).isLessThan(1.02);
     }
 
+    /** Every tick then waits for those two, whose even share of the bids would take all their time. */
+    @Test
+    void twoStarvedSurvivorsLoseTheirClientsAndCostNoBid() {
+        Rush rush = runPastTheClose(1, -4_500, it -> {
+            it.at(-4_500, () -> it.starve(it.machines.subList(7, 9), 18_000));
+            it.at(-2_000, () -> it.machines.subList(0, 7).forEach(Machine::pause));
+        });
+
+        assertThat(rush.waitMs(0.99, -2_000, END_MS)).isLessThan(500);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
     void sixThatSitOnBidsHoldNoneForLong(int notices) {

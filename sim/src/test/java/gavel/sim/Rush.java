@@ -394,10 +394,8 @@ final class Rush implements SimulatedClient.Front {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
         } else {
             taken.add(agenda.nowNs());
-            AtomicLong noticedNs = new AtomicLong();
             Runnable notice = () -> {
-                // Notices of one instant share a packet.
-                sendPackets(door, noticedNs.getAndSet(agenda.nowNs()) == agenda.nowNs() ? 0 : 2);
+                sendPackets(door, 2);
                 sender.notice().run();
             };
             notice.run();
@@ -410,11 +408,11 @@ final class Rush implements SimulatedClient.Front {
     }
 
     @Override
-    public Outlook outlook(Machine door, long waitedNs) {
+    public Outlook outlook(Machine door, long leastWaitNs) {
         if (sitters.containsKey(door)) {
             return sittersOutlook;
         }
-        Outlook outlook = door.validator().orElseThrow().outlook(waitedNs);
+        Outlook outlook = door.validator().orElseThrow().outlook(leastWaitNs);
         return saysItIsSlow ? outlook : new Outlook(0, outlook.laggards());
     }
 

@@ -22,7 +22,7 @@ final class RushWaits {
                 case "loss" -> rush.at(FROM_MS, () -> rush.losePackets(0.005, 5 * MS));
                 case "gone" -> rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
                 case "starved" -> {
-                    rush.at(FROM_MS, () -> rush.starve(rush.machines.subList(7, 9), 25_000));
+                    rush.at(FROM_MS, () -> rush.starve(rush.machines.subList(7, 9), Long.getLong("packetNs", 18_000)));
                     rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
                 }
                 default -> throw new IllegalArgumentException("no such day: " + day);

@@ -52,10 +52,7 @@ final class Attempt implements Errands.Listener {
 
     @Override
     public void onOutlook(Outlook outlook) {
-        // Copies go out because the first holder may have lied, and their validators must not get a say each.
-        if (delivery.attempts.holders() == (notices > 0 ? 1 : 0)) {
-            delivery.onOutlook(this, outlook);
-        }
+        delivery.onOutlook(this, outlook);
     }
 
     @Override

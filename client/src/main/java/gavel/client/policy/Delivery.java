@@ -115,7 +115,7 @@ public final class Delivery {
     /** Sends the first request, with its standby, if some validator is wanted. */
     boolean sendFirst(Predicate<Route> wanted) {
         long withinNs = burst ? 0 : routes.worthLeavingNs();
-        if (withinNs > 0 && routes.isBusy()) {
+        if (withinNs > 0 && deadline.isInTheRush()) {
             // A refusal costs most of a bid's packets, so it must now come only from a lane that has stopped.
             withinNs = Math.max(withinNs, 2 * routes.trustNs());
         }
@@ -232,10 +232,11 @@ public final class Delivery {
         }
     }
 
-    void onOutlook(Attempt first, Outlook outlook) {
-        lookout.allow(MILLISECONDS.toNanos(outlook.waitMs()));
-        if (first.notices == 0) {
-            routes.hear(first.route, outlook);
+    /** Copies go out because the first holders may have lied, so their validators do not get a say each. */
+    void onOutlook(Attempt attempt, Outlook outlook) {
+        if (!hasCopied) {
+            lookout.allow(MILLISECONDS.toNanos(outlook.waitMs()));
+            routes.hear(attempt.route, outlook);
         }
     }
 

@@ -43,7 +43,7 @@ final class Lookout {
     }
 
     /**
-     * The first holder expects a wait. Copies would only lengthen one that is the whole cluster's, but that word may be a lie,
+     * A holder expects a wait. Copies would only lengthen one that is the whole cluster's, but that word may be a lie,
      * so they still go in time for the close. The last ones of all clients must not come in one instant.
      */
     void allow(long expectedNs) {
@@ -57,7 +57,7 @@ final class Lookout {
         drawnOut |= askedNs > trustNs;
     }
 
-    /** Whether the first holder has told of a longer wait than notices alone excuse. */
+    /** Whether a holder has told of a longer wait than notices alone excuse. */
     boolean isDrawnOut() {
         return drawnOut;
     }

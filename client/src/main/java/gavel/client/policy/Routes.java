@@ -24,8 +24,8 @@ public final class Routes {
     /** The time to send and check one entry that is ahead on the same connection. */
     private static final long ENTRY_NS = TimeUnit.MICROSECONDS.toNanos(125);
 
-    /** A calm cluster 20 ms across takes 50 to 70. */
-    private static final int BUSY_MS = 80;
+    /** A calm cluster 20 ms across takes 50 to 60. */
+    private static final int BUSY_MS = 65;
 
     /** Validators whose receipts take longer have no time for standbys. */
     private static final int STRAINED_MS = 150;
@@ -325,21 +325,26 @@ public final class Routes {
      */
     void seekLife(ValidatorSet except) {
         long nowNs = transport.monotonicNs();
+        boolean hasUnnamed = count(route -> isHope(route, except, nowNs) && !route.isNamed(nowNs)) > 0;
         for (Route route : routes) {
-            if (route.isOpen() && !route.isPinging() && !except.has(route.validator)) {
+            if (route.isOpen() && !route.isPinging() && !except.has(route.validator) && !(hasUnnamed && route.isNamed(nowNs))) {
                 ping(route);
             }
         }
         if (!isServedSlowly()
                 && !isLagging()
                 && mayDialOneMore(nowNs)
-                && count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
+                && count(route -> isHope(route, except, nowNs)) == 0) {
             if (count(route -> !route.isLinked() && !except.has(route.validator)) == 0
                     && count(Route::isOpen) > expendable() + 1) {
                 best(except, Route::isOpen).ifPresent(route -> hangUp(route, Grade.GOOD));
             }
             best(except, route -> !route.isLinked()).ifPresent(route -> use(route.validator));
         }
+    }
+
+    private static boolean isHope(Route route, ValidatorSet except, long nowNs) {
+        return route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator);
     }
 
     void ping(Route route) {

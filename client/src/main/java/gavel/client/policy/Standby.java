@@ -84,7 +84,7 @@ final class Standby implements Errands.Listener {
 
     @Override
     public void onOutlook(Outlook outlook) {
-        routes.hear(Objects.requireNonNull(route), outlook);
+        taken().onOutlook(outlook);
     }
 
     @Override

@@ -94,6 +94,8 @@ public enum Timer {
      * would send copies.
      */
     FURTHER_NOTICE(ofMillis(100)),
+    /** It is told again whenever its wait has doubled, up to the first notice after this. No word buys more than a second. */
+    LAST_NOTICE(ofMillis(400)),
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
     /** A process that has fallen behind leaves new entries in its queue once its lane has waited so long for a certificate. */

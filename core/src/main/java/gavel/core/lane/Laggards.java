@@ -15,19 +15,26 @@ final class Laggards {
     /** What a tick counts as that has missed this process's next one, or is later still. One stall must not name a validator. */
     private static final long MISSED_NS = 2 * LATE_NS;
 
-    private static final int SILENT_TICKS = 4;
+    private static final int SILENT_TICKS = 2;
 
     private static final long MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private static final long RECORD_MEMORY_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final int self;
     private final long[] heardNs;
     private final double[] latenessNs;
+
+    /** The worst of late. A validator that has lost its clients seems well, and would get them back just when few are left. */
+    private final double[] recordNs;
+
     private long judgedNs;
 
     Laggards(int validators, int self, long nowNs) {
         this.self = self - 1;
         this.heardNs = new long[validators];
         this.latenessNs = new double[validators];
+        this.recordNs = new double[validators];
         this.judgedNs = nowNs;
     }
 
@@ -52,6 +59,7 @@ final class Laggards {
         Arrays.sort(agesNs, 0, arrived);
         long medianNs = nowNs - agesNs[arrived / 2];
         double weight = Math.min(0.25, (double) (nowNs - judgedNs) / MEMORY_NS);
+        double kept = Math.max(0, 1 - (double) (nowNs - judgedNs) / RECORD_MEMORY_NS);
         judgedNs = nowNs;
         int silent = 0;
         for (int i = 0; i < numbers.length; i++) {
@@ -61,6 +69,7 @@ final class Laggards {
                     ? heardNs[i] - medianNs
                     : numbers[i] == reached - 1 ? nowNs - medianNs + LATE_NS / 2 : MISSED_NS;
             latenessNs[i] += weight * ((i == self ? 0 : Math.clamp(lateNs, 0, 2 * MISSED_NS)) - latenessNs[i]);
+            recordNs[i] = Math.max(latenessNs[i], kept * recordNs[i]);
         }
         return withTheLatest(silent);
     }
@@ -70,7 +79,7 @@ final class Laggards {
         for (int left = (latenessNs.length - Integer.bitCount(silent)) / 3; left > 0; left--) {
             int latest = -1;
             for (int i = 0; i < latenessNs.length; i++) {
-                if ((named >>> i & 1) == 0 && latenessNs[i] > (latest < 0 ? LATE_NS : latenessNs[latest])) {
+                if ((named >>> i & 1) == 0 && recordNs[i] > (latest < 0 ? LATE_NS : recordNs[latest])) {
                     latest = i;
                 }
             }

@@ -14,9 +14,6 @@ import java.util.function.Consumer;
 public final class ClientRequest {
     private static final Answers.Answer PENDING = new Answers.Pending();
 
-    /** The most notices that a request gets: one from the port, and two more from here, which share a packet. */
-    public static final int NOTICES = 3;
-
     /** One entry's place in a request. It is answered exactly once. */
     public record Seat(ClientRequest request, int index) {
         void acknowledge(Receipt receipt) {
@@ -42,7 +39,7 @@ public final class ClientRequest {
     private final long connection;
     private int unanswered;
     private Runnable notice = () -> {};
-    private boolean noticed;
+    private long arrivedNs;
     private long noticeAtNs;
     private int keep;
     private long heldSinceNs;
@@ -60,9 +57,15 @@ public final class ClientRequest {
         return new Answers.Refused(reason, reason.isAboutValidator() ? Timer.RETRY_HINT.ms() : 0);
     }
 
+    /** The least wait that a further notice tells of. The client allows half as much again, which lasts until the next. */
+    public static long toldOfNs(long waitedNs) {
+        return waitedNs * 3 / 2;
+    }
+
     /** The first notice has told of {@code expectedNs}, and the client allows half as much again. */
     public ClientRequest noticing(long nowNs, Sender sender, long expectedNs) {
-        noticeAtNs = nowNs - sender.waitedNs() + Math.max(Timer.FURTHER_NOTICE.ns(), expectedNs * 7 / 5);
+        arrivedNs = nowNs - sender.waitedNs();
+        noticeAtNs = arrivedNs + Math.max(Timer.FURTHER_NOTICE.ns(), expectedNs * 7 / 5);
         heldSinceNs = nowNs;
         hasEntries = true;
         notice = sender.notice();
@@ -75,14 +78,13 @@ public final class ClientRequest {
         var _ = noticeIfQueued(nowNs);
     }
 
-    /** Sends the further notices if they are due. Returns false if it is too early to tell. */
+    /** Sends a further notice if one is due. Returns false if it is too early to tell. */
     public boolean noticeIfQueued(long nowNs) {
         if (nowNs - noticeAtNs < 0) {
             return false;
         }
-        if (unanswered > 0 && !noticed) {
-            noticed = true;
-            notice.run();
+        if (unanswered > 0) {
+            noticeAtNs = nowNs - arrivedNs > Timer.LAST_NOTICE.ns() ? nowNs + Timer.CUT_WAIT.ns() : 2 * nowNs - arrivedNs;
             notice.run();
         }
         return true;

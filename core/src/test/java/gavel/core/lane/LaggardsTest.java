@@ -29,7 +29,8 @@ class LaggardsTest {
     @Test
     void aValidatorThatHasRecoveredIsNoLongerNamed() {
         assertThat(run(50, validator -> validator == 2 ? 15 : 0)).isEqualTo(0b10);
-        assertThat(run(50, _ -> 0)).isZero();
+        assertThat(run(100, _ -> 0)).as("after 2 s").isEqualTo(0b10);
+        assertThat(run(400, _ -> 0)).as("after 10 s").isZero();
     }
 
     @Test

@@ -69,12 +69,10 @@ final class BidRoutes {
                     ? answers -> backend.validator().proveLate(auction, entries, answers, reply)
                     : reply;
             long expectedMs = expectedMs();
-            // A request that is sure to need every notice gets them in one packet, just when time is shortest.
-            boolean isSlow = expectedMs > Timer.STRAIN.ms();
             Runnable take = () -> backend.validator()
-                    .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow, keep), proving);
+                    .submit(auction, entries, sender(request, arrivedNs, keep), proving);
             if (standbyFor.isPresent()) {
-                if (isSlow || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {
+                if (expectedMs > Timer.STRAIN.ms() || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {
                     request.incoming().replyLazily();
                 }
                 return;
@@ -84,9 +82,7 @@ final class BidRoutes {
                 metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
                 reply.accept(busy(entries.count()));
             } else if (entryQueue.offer(request.caller(), entries.count(), take)) {
-                for (int left = isSlow ? ClientRequest.NOTICES : 1; left > 0; left--) {
-                    notice(request, TimeUnit.MILLISECONDS.toNanos(expectedMs));
-                }
+                notice(request, TimeUnit.MILLISECONDS.toNanos(expectedMs));
             } else {
                 metrics.busy(Busy.PORT_QUEUE, entries.count());
                 reply.accept(busy(entries.count()));
@@ -115,7 +111,7 @@ final class BidRoutes {
         slots(request, slots -> {
             requireAny(slots.size());
             Runnable ask = () ->
-                    backend.validator().receipts(auction, slots, wait, sender(request, 0, false, 0), request::reply);
+                    backend.validator().receipts(auction, slots, wait, sender(request, System.nanoTime(), 0), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
                 metrics.overloaded(Overload.LOOKUP_QUEUE);
                 request.reply(busy(slots.size()));
@@ -141,15 +137,12 @@ final class BidRoutes {
         return Answers.all(count, ClientRequest.refusal(Reason.BUSY));
     }
 
-    private Sender sender(Request request, long waitedNs, boolean hasAllNotices, int keep) {
-        long arrivedNs = System.nanoTime() - waitedNs;
+    private Sender sender(Request request, long arrivedNs, int keep) {
         return new Sender(
                 request.caller().id(),
                 !request.caller().isUnknown(),
-                hasAllNotices
-                        ? () -> {}
-                        : () -> request.incoming().execute(() -> notice(request, System.nanoTime() - arrivedNs)),
-                waitedNs,
+                () -> request.incoming().execute(() -> notice(request, ClientRequest.toldOfNs(System.nanoTime() - arrivedNs))),
+                System.nanoTime() - arrivedNs,
                 keep);
     }
 

@@ -1,5 +1,8 @@
 package gavel.node.api;
 
+import java.util.function.Consumer;
+import gavel.protocol.api.Outlook;
+import gavel.wire.Wire;
 import gavel.client.Exchange;
 import gavel.client.Network;
 import gavel.client.clock.Times;
@@ -35,7 +38,7 @@ class SlowNoticesTest {
     private static final SigningKey ANNA = SigningKey.generate(RANDOM);
 
     @Test
-    void whileReceiptsAreSlowARequestGetsAllItsNoticesInOnePacket(@TempDir Path folder) throws Exception {
+    void whileReceiptsAreSlowARequestsFirstNoticeTellsOfTheWait(@TempDir Path folder) throws Exception {
         LocalRoster roster = LocalRoster.create(folder, 2, 2, 1);
         Cluster cluster = roster.holdCeremony();
         try (Node _ = Node.start(roster.config(1));
@@ -53,20 +56,17 @@ class SlowNoticesTest {
             var draft = Sealer.Value.onNewLine(
                     new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
             Links links = new Links(cluster, dialer, dialer.nextLoop(), 0, 1, () -> false, Times::nowNs);
-            AtomicBoolean together = new AtomicBoolean();
+            AtomicBoolean told = new AtomicBoolean();
 
-            LocalRoster.await("three notices come in one read", () -> {
+            LocalRoster.await("a first notice tells of over 200 ms", () -> {
                 Call bid = Call.post(
                         Urls.entries(listing.id(cluster)),
                         sealer.seal(List.of(draft), RANDOM).bytes());
                 AtomicInteger notices = new AtomicInteger();
-                Runnable onNotice = () -> {
-                    if (notices.incrementAndGet() == 1) {
-                        links.loop().execute(() -> together.compareAndSet(false, notices.get() == 3));
-                    }
-                };
-                links.loop().execute(() -> links.to(1).submit(bid, _ -> onNotice.run(), _ -> {}, _ -> {}));
-                return together.get();
+                Consumer<byte[]> onNotice = outlook -> told.compareAndSet(
+                        false, notices.incrementAndGet() == 1 && Wire.decode(Outlook.class, outlook).waitMs() > 200);
+                links.loop().execute(() -> links.to(1).submit(bid, onNotice, _ -> {}, _ -> {}));
+                return told.get();
             });
         }
     }
