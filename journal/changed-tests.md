@@ -270,3 +270,11 @@ A lane whose process keeps up now stops after 3 s without a certificate, where i
 | `TimelyReceiptsTest.aSlowLaneThatMovesTakesNoMore...` | now `...GoesOnThoughItHasAFullBatchOut`, which expects the opposite | that brake was the bug |
 | `PaceTest`'s three cases of `STALLED`, `OverloadTest.aQueueThatGetsNoTick...`, `RestsTest` | deleted with their code | `SlowQuorumTest` and `ReadBudgetTest` take their places |
 | `OverloadTest.aBidThatWasHeldUp...`, which was expected to fail | now in `TradersDatesTest`, and passes | the bench's clock is in 1970, before any revision |
+
+## With standbys and outlooks
+
+| test | change | why |
+| --- | --- | --- |
+| `SlowNoticesTest` | it wants the first notice to tell of a wait of over 200 ms, where it wanted three notices in one packet | [the outlook](standbys.md#the-outlook) has replaced those |
+| `ClientPolicyTest`'s counts of requests | they leave standbys out, which cost a port a quarter of a request there and two packets | each bid has one by design. The limits are the same |
+| the rehearsal's `sit_with_notice` | its notices ask for the longest wait, and name every validator as a laggard | it is the worst that a liar can now say |

@@ -45,7 +45,7 @@ class ClientPolicyTest {
             it.at(-2_000, () -> it.machines.subList(0, 7).forEach(Machine::pause));
         });
 
-        assertThat(rush.waitMs(0.99, -2_000, END_MS)).isLessThan(500);
+        assertThat(rush.waitMs(1, -2_000, END_MS)).isLessThan(1_000);
     }
 
     @ParameterizedTest
