@@ -1,6 +1,5 @@
 package gavel.sim;
 
-import gavel.core.receipt.ClientRequest;
 import gavel.client.Fate;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Errands;
@@ -10,6 +9,7 @@ import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
 import gavel.client.policy.Upkeep;
 import gavel.core.Validator;
+import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;

@@ -327,7 +327,10 @@ public final class Routes {
         long nowNs = transport.monotonicNs();
         boolean hasUnnamed = count(route -> isHope(route, except, nowNs) && !route.isNamed(nowNs)) > 0;
         for (Route route : routes) {
-            if (route.isOpen() && !route.isPinging() && !except.has(route.validator) && !(hasUnnamed && route.isNamed(nowNs))) {
+            if (route.isOpen()
+                    && !route.isPinging()
+                    && !except.has(route.validator)
+                    && !(hasUnnamed && route.isNamed(nowNs))) {
                 ping(route);
             }
         }

@@ -56,8 +56,8 @@ final class Standbys {
             Waiting next = held.remove();
             if (ticker.lags(next.owner())) {
                 end(next, takesOver());
-            } else if (ticks >= next.lastTick() - TICKS_HELD + 3) {
-                end(next, takesOver());
+            } else if (ticks >= next.lastTick()) {
+                end(next, false);
             } else {
                 held.add(next);
             }

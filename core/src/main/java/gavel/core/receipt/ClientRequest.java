@@ -84,7 +84,8 @@ public final class ClientRequest {
             return false;
         }
         if (unanswered > 0) {
-            noticeAtNs = nowNs - arrivedNs > Timer.LAST_NOTICE.ns() ? nowNs + Timer.CUT_WAIT.ns() : 2 * nowNs - arrivedNs;
+            noticeAtNs =
+                    nowNs - arrivedNs > Timer.LAST_NOTICE.ns() ? nowNs + Timer.CUT_WAIT.ns() : 2 * nowNs - arrivedNs;
             notice.run();
         }
         return true;

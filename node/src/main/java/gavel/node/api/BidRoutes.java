@@ -69,10 +69,11 @@ final class BidRoutes {
                     ? answers -> backend.validator().proveLate(auction, entries, answers, reply)
                     : reply;
             long expectedMs = expectedMs();
-            Runnable take = () -> backend.validator()
-                    .submit(auction, entries, sender(request, arrivedNs, keep), proving);
+            Runnable take =
+                    () -> backend.validator().submit(auction, entries, sender(request, arrivedNs, keep), proving);
             if (standbyFor.isPresent()) {
-                if (expectedMs > Timer.STRAIN.ms() || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {
+                if (expectedMs > Timer.STRAIN.ms()
+                        || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {
                     request.incoming().replyLazily();
                 }
                 return;
@@ -110,8 +111,8 @@ final class BidRoutes {
         Duration wait = Duration.ofMillis(request.waitMs());
         slots(request, slots -> {
             requireAny(slots.size());
-            Runnable ask = () ->
-                    backend.validator().receipts(auction, slots, wait, sender(request, System.nanoTime(), 0), request::reply);
+            Runnable ask = () -> backend.validator()
+                    .receipts(auction, slots, wait, sender(request, System.nanoTime(), 0), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
                 metrics.overloaded(Overload.LOOKUP_QUEUE);
                 request.reply(busy(slots.size()));
@@ -141,7 +142,8 @@ final class BidRoutes {
         return new Sender(
                 request.caller().id(),
                 !request.caller().isUnknown(),
-                () -> request.incoming().execute(() -> notice(request, ClientRequest.toldOfNs(System.nanoTime() - arrivedNs))),
+                () -> request.incoming()
+                        .execute(() -> notice(request, ClientRequest.toldOfNs(System.nanoTime() - arrivedNs))),
                 System.nanoTime() - arrivedNs,
                 keep);
     }

@@ -1,8 +1,5 @@
 package gavel.node.api;
 
-import java.util.function.Consumer;
-import gavel.protocol.api.Outlook;
-import gavel.wire.Wire;
 import gavel.client.Exchange;
 import gavel.client.Network;
 import gavel.client.clock.Times;
@@ -16,10 +13,12 @@ import gavel.node.Node;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
+import gavel.wire.Wire;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,7 +64,9 @@ class SlowNoticesTest {
                         sealer.seal(List.of(draft), RANDOM).bytes());
                 AtomicInteger notices = new AtomicInteger();
                 Consumer<byte[]> onNotice = outlook -> told.compareAndSet(
-                        false, notices.incrementAndGet() == 1 && Wire.decode(Outlook.class, outlook).waitMs() > 200);
+                        false,
+                        notices.incrementAndGet() == 1
+                                && Wire.decode(Outlook.class, outlook).waitMs() > 200);
                 links.loop().execute(() -> links.to(1).submit(bid, onNotice, _ -> {}, _ -> {}));
                 return told.get();
             });
