@@ -35,8 +35,13 @@ awk -v rows="$rows" -v lots="$lots" -v seed=$RANDOM 'BEGIN { srand(seed); print 
 timed exchange list lots.csv --name day --close "+${4:-60}s" --collateral limit --disclosure "${3:-public}"
 timed bid send bids.csv --account desk --auction day
 timed exchange withdraw-lots day --border B9
+offers() { awk -F, -v mw="$1" 'NR == 1 { print "lot,offered_mw" } NR > 1 { print $1 "," mw }' lots.csv >offers.csv; }
+offers 400
+timed exchange amend day offers.csv
 gavel auction results --auction day --wait >/dev/null
 timed auction results --auction day
+offers 250
+timed exchange curtail day offers.csv
 timed auction curve lot-0 --auction day
 timed exchange rows --auction day --out rows.csv
 timed exchange settlement --auction day

@@ -35,3 +35,21 @@ An account ends up charged what its remaining MW would have cost, rounded once, 
 Differences of running refunds, which is how rows share a charge, can be negative. So each row takes its run of the lost MW.
 
 A curtailment lies in the log after its auction's export ends, and the next export lacks the rows. So an export carries the blocks of its own curtailments, which prove themselves.
+
+## Times
+
+One run each, with the JVM's start, on four validators of a busy 32-core machine. The day had 1.5 million bids from 40,000 accounts on 2,000 lots. `benchmarks/exchange-speed.sh` times the same commands on one account's bids.
+
+| command | time |
+| --- | --- |
+| `curtail`, 95 lots and 14,759 refunds | 1.8 s |
+| `curtail`, 1,915 lots and 38,273 refunds | 7.9 s, of which about 7 read the rows, as `settlement` does |
+| its repeat | 0.9 s |
+| `settlement`, before and after | 7.0 s and 7.5 s |
+| `audit`, with both curtailments | 15.4 s |
+| `amend`, 2,000 lots, with the cluster on four cores | 1.9 s |
+| `amend`, 20,000 lots beside 400,000 accounts, likewise | 3.2 s |
+
+For all 40,000 accounts, the rows' charges less their refunds came to the settlement's and to the ledger's. A curtailment was not timed on 15 million bids. It reads only its own lots' rows, and over 50,000 refunds take several orders.
+
+The simulator first signed all of an auction's curtailments at one height, so each but the first was overtaken, and a planted bug in the running bound went unseen for 150 days. It now shows within ten.

@@ -35,3 +35,10 @@ A root of k of n can take hours to gather, and the thief has minutes. So a key m
 - A stolen `market` key can cancel auctions, and curtail settled ones with refunds up to what they charged. The audit shows both, and nothing undoes them.
 - A granted key can overtake a waiting draft with a `Drop`, until it is revoked.
 - A validator that is cut off honours a revoked key's pass for an export until it hears of the revocation. A liar always could.
+
+## Tried on real processes
+
+The manual's steps ran on four validators that shared four busy cores with the commands, once each. The commands about keys took 0.5 to 1.4 s.
+A payout of 40,000 rows took 2.0 s to draft, 1.2 s to sign and 2.1 s to send. One of 50,000 rows, the most in an order, took 1.5, 1.0 and 2.4 s beside 400,000 accounts.
+
+In an outage the revocation was reported as held by nobody, since both live validators had voted for an amendment by that key. A thief could always bring that about, so such a vote no longer counts against a holder, and the command says that this one order may still go first.

@@ -27,11 +27,12 @@ record GridFaults(Exchange exchange, Agenda agenda, Dice dice) {
                         agenda.nowNs() + (stage == Reached.LISTING ? dice.nextLong(2000 * MS) : dice.spanNs(1, 700));
                 exchange.order(
                         atNs,
-                        dice.chance(0.3) ? atNs - dice.spanNs(1, 1500) : atNs,
+                        dice.chance(0.5) ? atNs - dice.spanNs(1, 1500) : atNs,
                         new Instruction.Amend(auction.sale().id(), levels(auction, List.of(0, 0, 1, 5, 12, 300))));
             }
             for (int earlier = 0; earlier < (stage == Reached.END ? 3 : dice.nextInt(2)); earlier++) {
-                curtail(agenda.nowNs() + 300 * MS * earlier, auction, earlier);
+                int counted = earlier;
+                agenda.after(300 * MS * earlier, () -> curtail(agenda.nowNs(), auction, counted));
             }
         });
     }
@@ -62,7 +63,9 @@ record GridFaults(Exchange exchange, Agenda agenda, Dice dice) {
         return Capacity.Level.merge(
                 List.of(),
                 dice.ints(dice.between(1, 2), 0, lots.size())
-                        .map(lot -> divisible.isEmpty() || dice.chance(0.05) ? lot : dice.pick(divisible))
+                        .map(lot -> divisible.isEmpty() || dice.chance(0.05)
+                                ? lot
+                                : divisible.get(dice.nextInt(Math.min(2, divisible.size()))))
                         .mapToObj(lot -> new Capacity.Level(lot, dice.pick(mws)))
                         .toList());
     }

@@ -18,6 +18,7 @@ import static gavel.sim.check.Invariant.NO_MASK_SERVES_TWICE;
 import static gavel.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.sim.check.Invariant.ONE_LOG;
 import static gavel.sim.check.Invariant.ONLY_THE_CUT_OPENS;
+import static gavel.sim.check.Invariant.ORDERS_ARE_AUTHORISED;
 import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.check.Invariant.RANKS_FOLLOW_TIME;
 import static gavel.sim.check.Invariant.READS_HAVE_EVERY_RECEIPT;
@@ -581,6 +582,18 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
             bug("a vote for a bar that was made up long after the close", BARS_ARE_NOT_BACKDATED)
                     .on(Scene.BACKDATED)
                     .in("core.log.UrgentOrders", "host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns()", "0"),
+            bug("an order under a revoked key", ORDERS_ARE_AUTHORISED)
+                    .on("several keys")
+                    .in(
+                            "protocol.ledger.ExchangeKeys",
+                            "return grant(key).filter(grant -> !grant.revoked());",
+                            "return grant(key);"),
+            bug("amendments that hold in the order logged", RESULTS_MATCH_THE_MODEL)
+                    .on("grid faults")
+                    .in("protocol.ledger.Amendments", "AS_SIGNED.compare(old, fresh) > 0 ? old : fresh", "fresh"),
+            bug("refunds that are each within the charge", MONEY_MATCHES_THE_MODEL + "|" + NOTHING_THROWS)
+                    .on("grid faults")
+                    .in("protocol.ledger.LotOrders", "cents <= charged", "refund.amount().cents() <= charged"),
             bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS)
                     .on(Scene.BARS)
                     .in("protocol.ledger.Auctions", "&& issuedNs < closeNs", ""),

@@ -142,7 +142,7 @@ final class KeyOrders {
                             + prospects(
                                     client.cluster(),
                                     holders,
-                                    "the key will be revoked ahead of its orders",
+                                    "the key will be revoked ahead of its orders, but for any that the validators have voted for already",
                                     "Its orders may be logged first"));
             // A key that has ended itself cannot sign the repeat.
             boolean repeated = outcome.isRefused(Refusal.NOT_PERMITTED)

@@ -128,7 +128,8 @@ public final class ControlLog {
     /**
      * Takes a verified order that {@linkplain gavel.protocol.ledger.Instruction#isUrgent is urgent}, also with no quorum and
      * during recovery. It replies true once that is on this disk, if this process has voted for no block that could defeat
-     * it, and so will not before the order is {@linkplain UrgentOrders overdue}.
+     * it, and so will not before the order is {@linkplain UrgentOrders overdue}. A key's revocation outlasts any block, so it is held
+     * also after a vote for one of that key's orders.
      */
     public void hold(Order order, Consumer<Boolean> reply) {
         if (order.isRetired()) {
@@ -139,7 +140,9 @@ public final class ControlLog {
         pool.submit(order);
         boolean holds = urgent.covers(order)
                 && !urgent.isPartlyLate(order)
-                && agreement.filter(it -> !it.mayHaveVotedAgainst(order)).isPresent();
+                && agreement
+                        .filter(it -> UrgentOrders.revokesKey(order) || !it.mayHaveVotedAgainst(order))
+                        .isPresent();
         self.store().afterSync(() -> reply.accept(holds));
     }
 

@@ -46,7 +46,7 @@ class StolenKeyTest {
         IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
         net.runMs(3_000);
         IntStream.range(0, 300).forEach(mw -> hold(amend(mw), 2, 3, 4));
-        assertThat(hold(revocation(), 3, 4, 2)).hasSize(3);
+        assertThat(hold(revocation(), 3, 4, 2)).containsExactly(true, true, true);
         net.start(5, 6, 7);
         net.logs().forEach(log -> log.submit(market.close("day", 0)));
         net.msUntil(

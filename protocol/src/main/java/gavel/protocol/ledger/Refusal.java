@@ -51,7 +51,7 @@ public enum Refusal {
     NOT_PERMITTED(
             "this key may not give this order: it lacks the role, or is revoked or replaced. See 'gavel exchange keys'"),
     TOO_FEW_OF_THE_ROOT("too few of the root's keys have signed. They sign a draft with 'gavel exchange sign'"),
-    SECOND_SIGNATURE("this needs two keys with its role. Give the command with --draft, and have both sign that"),
+    SECOND_SIGNATURE("this needs two keys with its role. Each signs the order's --draft with 'gavel exchange sign'"),
     NEW_ROOT_UNPROVED("each key that is new to the root must sign too, which shows that it works"),
     KEYS_CHANGED("the order was drafted or signed before its keys had their present rights; make it anew"),
     KEY_GRANTED_BEFORE("this name or this key has been used before, and each is given only once"),
