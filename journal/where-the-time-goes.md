@@ -68,3 +68,8 @@ On the calm day the quorum left them behind, so the tail of the result is 46 ms.
   A slower tick carried less, and clients answered with more requests. After the close 72,000 unanswered bids went on asking for 10 s, on the cores that the two slow machines needed for shares.
 
 My guess had been that this day would look like 4.0.0's, at about 500 ms and 4 s. That run had no late bids, and its machines were not starved.
+
+## The second question
+
+Direct instructions, rolls, standbys, the flat table and the cheaper close were each measured alone, on one machine. Do they hold together when packets are dear and some machines are starved,
+on the real day, calm and with 7 silent, and on the fourfold day? A load host cannot carry more than about 1,000 real traders through the last second, so this takes 40 of them.
