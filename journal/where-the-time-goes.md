@@ -73,3 +73,28 @@ My guess had been that this day would look like 4.0.0's, at about 500 ms and 4 s
 
 Direct instructions, rolls, standbys, the flat table and the cheaper close were each measured alone, on one machine. Do they hold together when packets are dear and some machines are starved,
 on the real day, calm and with 7 silent, and on the fourfold day? A load host cannot carry more than about 1,000 real traders through the last second, so this takes 40 of them.
+
+## The first real day (f7a23228)
+
+These machines had **only AVX2**, and lost little time to other tenants. Each day ran once. I had planned four days, and gave the machines back after two, since the second had collapsed.
+
+| calm | bare | real |
+| --- | --- | --- |
+| timely bids missed | 0 | **234,090** |
+| typical wait, ms | 102 | 155 |
+| rush wait, ms | 317 | 71,303 |
+| results, s | 3.48 | 36.9 |
+| CPU a bid, µs | 1,817 | 4,004 |
+| the result at half, 90% and all of the validators, ms | 3,400; 3,420; 3,436 | 36,794; 36,990; 37,158 |
+| idle cores, 90 to 10 s before the close | 2.10 | 0.94 |
+| TCP segments a second then, and connections accepted | 19,000; 50 | 34,000; 245 |
+| the same from the close to the result | about 10,000; 10 | 53,000; 400 |
+
+- **The bare close had become arithmetic.** Late bids no longer dial, and the opening's workers get 2.5 cores where they had 1.25. It took 10.5 core-seconds, 8 of them before the shares were combined.
+- **Real traders cost 1.1 cores from the first minute,** against a budget of 0.4. Most of that was rolls, which each validator called by itself, and their packets.
+- **Then the clients made a storm that did not end.** At 17 s before the close under 0.4 core was idle, and waits passed 600 ms. Clients took that for dead connections. They pinged, dialled and fell back to asking quorums.
+  A validator's listening socket overflowed 731,000 times, and the tunnels stayed full, at about 55,000 segments a second, until after the result. While it waited for its awards, a desk made 277 requests, 210 pings and 100 connections.
+- One load host ran out of file descriptors, at 20 sockets for each account, and left no report. The merged check then names 52 lots whose winners no report explains. That is 2.8% of the lots, and the host had 2.4% of the rows,
+  so I take them for its winners. The other 39 hosts found no wrong answer.
+
+Every part had passed alone, with one slice of the traders against 7 validators. That slice never filled a validator, so nothing had shown what clients do when all answers are slow.
