@@ -72,6 +72,7 @@ public final class Abreast {
     OptionalInt helper() {
         List<Integer> able = self.liveness().living().stream()
                 .filter(other -> other != self.validator() && self.liveness().voting(other))
+                .filter(other -> (self.strain().laggards() >> (other - 1) & 1) == 0)
                 .filter(other -> {
                     Head head = heads.get(other);
                     return head == null || (!head.halted() && head.arrivedNs() - frontNs() >= 0);
