@@ -31,6 +31,8 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Ticks](ticks.md) | one message and one sync carry a batch, votes and acks, and the network sets the pace |
 | [Shorter ticks at the peak](shorter-ticks.md) | traces of every tick, later aims, and what was taken off the critical path |
 | [The oldest first](oldest-first.md) | past capacity entries wait in order, and the lanes keep abreast |
+| [Slow rounds](slow-rounds.md) | a slow disk or voter lengthens a round without shrinking it, and a bid that was held up keeps its place |
+| [One budget for reads](read-budget.md) | handshakes, reads and pushes share what bids leave, and readers take no bidder's connection |
 | [What admission cannot mend](limits-of-admission.md) | why some limits of room and order stay |
 | [Room](room.md) | a shard has one limit, shared out between validators and accounts |
 | [Revisions](revisions.md) | a bid's changes are numbered, so that the latest stands |

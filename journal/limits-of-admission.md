@@ -20,7 +20,7 @@ The marked case gets 29,295 of its 30,000. Other shares might pass it and would 
 
 ## Order and time
 
-**A bid that is held up on its way** (`OverloadTest`). A validator can learn when it was sent only from the sender. If the queue went by that, any flood would claim to be oldest, and shut out those who tell the truth.
+**A bid that is held up on its way** (`OverloadTest`). A validator can learn when it was sent only from the sender. If the queue went by that, any flood would claim to be oldest, and shut out those who tell the truth. That claim [is now rationed](slow-rounds.md#a-bids-place).
 
 **A trader that has just connected** (`StrangersTurnsTest`). Until its first bytes are decrypted, nothing tells it from the strangers at its address, and that is the work for which they take turns.
 
