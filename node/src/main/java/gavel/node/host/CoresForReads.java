@@ -11,8 +11,11 @@ import java.util.function.Supplier;
  * and garbage cost time at full priority, and a niced thread on full cores gets next to nothing. For one thread.
  */
 public final class CoresForReads implements DoubleUnaryOperator {
-    /** They always have this part of the cores, because a new command's bid needs its handshake and its read. */
-    private static final double FLOOR = 1.0 / 8;
+    /**
+     * They always have this part of the cores, because a new command's bid needs its handshake and its read. Their packets
+     * can cost as much again.
+     */
+    private static final double FLOOR = 1.0 / 16;
 
     /** They leave this part idle, which is more than {@link SpareCores} does, so that the two do not compete for it. */
     private static final double IDLE = 1.0 / 4;
@@ -24,7 +27,9 @@ public final class CoresForReads implements DoubleUnaryOperator {
     public enum Work {
         NONE,
         BIDDING,
-        OPENING
+
+        /** Receipts are slow, or bids are being opened. */
+        PRESSING
     }
 
     private final CpuTimes times = new CpuTimes(Path.of("/proc"), CpuTimes::ownNs);
@@ -60,7 +65,7 @@ public final class CoresForReads implements DoubleUnaryOperator {
     }
 
     /**
-     * Until the close, reads and the work on shares have equal claims to what bids leave. After it they get only idle cores.
+     * Reads and the work on shares have equal claims to what bids leave, unless something presses.
      *
      * @param free the cores that were idle, or that reads used
      * @param background those that work on shares used
@@ -69,8 +74,8 @@ public final class CoresForReads implements DoubleUnaryOperator {
         double idleOnly = Math.max(FLOOR * cores, free - IDLE * cores);
         return switch (work) {
             case NONE -> Double.POSITIVE_INFINITY;
-            case BIDDING -> Math.max(idleOnly, (free + background) / 2);
-            case OPENING -> idleOnly;
+            case BIDDING -> Math.max(Math.max(idleOnly, 2 * FLOOR * cores), (free + background) / 2);
+            case PRESSING -> idleOnly;
         };
     }
 }

@@ -3,6 +3,7 @@ package gavel.node.watch;
 import gavel.core.Validator;
 import gavel.core.host.CloseTimes;
 import gavel.core.host.Peer;
+import gavel.core.host.Timer;
 import gavel.node.host.CoreThread;
 import gavel.node.host.CoresForReads;
 import gavel.node.host.ProcessHost;
@@ -82,8 +83,8 @@ public final class Monitor {
         boolean opens = closesWithin(Duration.ZERO)
                 && validator.self().closeTimes().latest().stream()
                         .anyMatch(times -> !times.steps().containsKey(CloseTimes.Step.RESULT));
-        if (opens) {
-            return CoresForReads.Work.OPENING;
+        if (opens || validator.receiptsTakeNs() > Timer.STRAIN.ns()) {
+            return CoresForReads.Work.PRESSING;
         }
         return validator.receiptsTakeNs() > 0 ? CoresForReads.Work.BIDDING : CoresForReads.Work.NONE;
     }
