@@ -196,7 +196,7 @@ public enum Timer {
     /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
     LAST_SECONDS(ofSeconds(5)),
     /**
-     * How long a lane's last bids are left for more to join them. A busy lane fills a chunk sooner, and a whole chunk
+     * The least that a lane's last bids are left for more to join them. A busy lane fills a chunk sooner, and a whole chunk
      * costs less than its pieces.
      */
     LANE_END(ofMillis(200)),

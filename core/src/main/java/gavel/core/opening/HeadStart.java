@@ -27,18 +27,21 @@ final class HeadStart {
 
     private final Parts parts;
     private final FirmLanes lanes;
+    private final long closeNs;
 
     /** How far into its lane each chunk has been shared. */
     private final Map<ChunkId, Integer> sharedUntil = new HashMap<>();
 
-    HeadStart(Parts parts, FirmLanes lanes) {
+    HeadStart(Parts parts, FirmLanes lanes, long closeNs) {
+ this.closeNs = closeNs;
         this.parts = parts;
         this.lanes = lanes;
     }
 
     /** With many shards, most of what is left at the close would be in quiet lanes' ends. */
     void whileClosing() {
-        long oldNs = parts.self().host().wallNs() - Timer.LANE_END.ns();
+        long nowNs = parts.self().host().wallNs();
+        long oldNs = nowNs - Math.clamp((closeNs - nowNs) / 2, Timer.LANE_END.ns(), Timer.LINK_WAIT.ns());
         for (ChunkId id : parts.chunks().unfinished()) {
             List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
             int from = unshared(id);

@@ -132,7 +132,7 @@ public final class Opening {
                 chunks);
 
         sharedCounts = new SharedCounts(self.store(), auction.id());
-        headStart = new HeadStart(parts, lanes);
+        headStart = new HeadStart(parts, lanes, auction.listing().closeNs());
         sharer = new Sharer(parts, this::review);
         combinations = new CombinationStore(parts, this::progress);
         opener = new Opener(parts, this::review);
