@@ -205,6 +205,16 @@ class ReaderTest extends OnScriptedCluster {
     }
 
     @Test
+    void aReaderThatFindsEveryValidatorBusyAsksLessAndLessOften() throws InterruptedException {
+        servers.script = asked -> asked.fail(503, "busy");
+        var result = reader.result(TRUE.id());
+        Thread.sleep(2_000);
+        result.cancel(false);
+
+        assertThat(servers.validatorsAsked()).hasSizeBetween(5, 10);
+    }
+
+    @Test
     void aWaitingReaderMostlyKeepsItsConnectionsButInTheEndAsksEveryone() {
         servers.script = asked -> {
             if (asked.turn() < ScriptedCluster.LIARS) {

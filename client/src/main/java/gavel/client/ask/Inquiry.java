@@ -79,6 +79,7 @@ public final class Inquiry<T> {
     private boolean makingDo;
     private boolean polling;
     private boolean expectsNotices;
+    private Optional<Backoff> backoff = Optional.empty();
     private long lateFromNs = Long.MAX_VALUE;
     private int atOnce = 1;
     private Round round = new Round(0);
@@ -153,6 +154,7 @@ public final class Inquiry<T> {
     /** The same for what comes with the result of an auction that closes then. */
     public Inquiry<T> awaitingResult(long closeNs) {
         lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
+        backoff = Optional.of(new Backoff(links));
         return patiently();
     }
 
@@ -235,6 +237,12 @@ public final class Inquiry<T> {
                 SlowLine.seen();
             }
         }
+        // A refusal needs its witnesses at once.
+        long pauseNs = refusing > 0 ? 0 : backoff.map(Backoff::leftNs).orElse(0L);
+        if (pauseNs > 0 && !links.isClosed()) {
+            timer = links.loop().after(pauseNs, this::advance);
+            return;
+        }
         while (round.flying.size() - round.overdue + arriving < wanted && !round.unasked.isEmpty()) {
             ask(round, round.unasked.removeFirst());
         }
@@ -289,8 +297,11 @@ public final class Inquiry<T> {
                 .call(call, () -> asked.unnoticed.remove(validator))
                 .whenComplete((_, _) -> asked.inHand.add(validator))
                 .thenApplyAsync(reply -> weigh(asked, validator, reply))
-                .exceptionally(error -> () -> trouble =
-                        "validator " + validator + ": " + Futures.cause(error).getMessage())
+                .exceptionally(error -> () -> {
+                    trouble = "validator " + validator + ": "
+                            + Futures.cause(error).getMessage();
+                    backoff.ifPresent(Backoff::onFailure);
+                })
                 .thenAcceptAsync(
                         count -> {
                             count.run();
@@ -313,6 +324,7 @@ public final class Inquiry<T> {
                     asked.overdue < client.cluster().size() - client.cluster().quorum();
             if (asked.unnoticed.remove(validator) && asked.equals(round) && othersMayBeSilent) {
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
+                backoff.ifPresent(Backoff::onFailure);
                 advance();
             }
         });

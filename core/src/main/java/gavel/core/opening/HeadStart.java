@@ -33,7 +33,7 @@ final class HeadStart {
     private final Map<ChunkId, Integer> sharedUntil = new HashMap<>();
 
     HeadStart(Parts parts, FirmLanes lanes, long closeNs) {
- this.closeNs = closeNs;
+        this.closeNs = closeNs;
         this.parts = parts;
         this.lanes = lanes;
     }
