@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.policy.Upkeep;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Errands;
 import gavel.client.policy.Parcel;
@@ -54,6 +55,8 @@ final class ManualTransport implements Transport, Errands {
 
     IntPredicate isGone = _ -> false;
 
+    boolean dialsTimeOut;
+
     int pings;
     int dials;
     int hangUps;
@@ -76,6 +79,10 @@ final class ManualTransport implements Transport, Errands {
             routes.use(validator);
         }
         runMs(1_000);
+    }
+
+    void expectTheClose() {
+        new Upkeep(routes, 0).expect(closeNs());
     }
 
     void connect(int validator) {
@@ -137,10 +144,23 @@ final class ManualTransport implements Transport, Errands {
 
     @Override
     public void dial(int validator) {
-        dials++;
-        if (!swamped && !isGone.test(validator)) {
-            var _ = after(4 * ONE_WAY_NS, () -> routes.onOpened(validator));
-        }
+        routes.dials().request(
+                validator,
+                dial -> {
+                    dials++;
+                    if (!swamped && !isGone.test(validator)) {
+                        var _ = after(4 * ONE_WAY_NS, () -> {
+                            dial.ended(true);
+                            routes.onOpened(validator);
+                        });
+                    } else if (dialsTimeOut) {
+                        var _ = after(ns(5_000), () -> {
+                            dial.ended(false);
+                            routes.onEnded(validator);
+                        });
+                    }
+                },
+                () -> routes.onEnded(validator));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,8 @@ class SilenceWatchTest extends OnScriptedCluster {
     private ManualTransport time;
     private Redials redials;
     private List<Line> lines;
+    private boolean isNearAClose;
+    private OptionalLong overdueNs = OptionalLong.empty();
     private int pings;
     private int dials;
 
@@ -116,6 +119,16 @@ class SilenceWatchTest extends OnScriptedCluster {
     }
 
     @Test
+    void nearACloseASlowClusterGetsAPingOnEachConnectionOnlyEveryFewSeconds() {
+        isNearAClose = true;
+        lines.forEach(line -> line.ask(0, 0));
+        time.runMs(30_000);
+
+        assertThat(pings).isLessThanOrEqualTo(5 * lines.size());
+        assertThat(dials).isZero();
+    }
+
+    @Test
     void aSlowLineKeepsItsConnections() {
         Line starved = lines.getFirst();
         starved.pongMs = 6_000;
@@ -186,6 +199,16 @@ class SilenceWatchTest extends OnScriptedCluster {
         @Override
         public boolean isCrowdedOut() {
             return crowdedOut;
+        }
+
+        @Override
+        public boolean isClusterSlow() {
+            return isNearAClose && overdueNs.isPresent() && time.monotonicNs() - overdueNs.getAsLong() < 5_000_000_000L;
+        }
+
+        @Override
+        public void onOverdue() {
+            overdueNs = OptionalLong.of(time.monotonicNs());
         }
 
         @Override

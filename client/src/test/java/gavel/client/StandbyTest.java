@@ -89,7 +89,7 @@ class StandbyTest extends OnScriptedCluster {
         client.runMs(20);
         int first = client.requests.getFirst().validator();
         int unnamed = first % SIZE + 1;
-        notice(client, new Outlook(50, ~(1 << unnamed - 1)));
+        notice(client, new Outlook(50, ~(1 << (unnamed - 1))));
 
         var _ = client.send(entry(2));
         client.runMs(15);

@@ -1,5 +1,6 @@
 package gavel.sim;
 
+import gavel.client.policy.DialBudget;
 import gavel.client.Fate;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Errands;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** The real client's policy, for one auction and shard, on simulated connections. A process that is down says nothing. */
 final class SimulatedClient implements Transport, Errands {
     private static final int STANDING = 2;
+    private static final long DIAL_TIMEOUT_NS = 5 * Agenda.SECOND;
 
     /** What a client asks of a process. */
     enum Job {
@@ -232,6 +234,16 @@ final class SimulatedClient implements Transport, Errands {
                 .filter(door -> door.peer().validator() == validator)
                 .toList()));
         connections.put(validator, connection);
+        routes.dials().request(validator, dial -> shakeHands(connection, dial), () -> {
+            if (connection.equals(connections.get(validator))) {
+                connection.reset();
+            }
+        });
+    }
+
+    private void shakeHands(Connection connection, DialBudget.Dial dial) {
+        int validator = connection.door.peer().validator();
+        agenda.after(DIAL_TIMEOUT_NS, () -> dial.ended(false));
         agenda.after(
                 front.delayNs() + front.delayNs() + front.delayNs(),
                 () -> front.serve(
@@ -239,6 +251,7 @@ final class SimulatedClient implements Transport, Errands {
                         Job.HANDSHAKE,
                         peer -> connection.tell(() -> {
                             connection.peer = peer;
+                            dial.ended(true);
                             routes.onOpened(validator);
                             connection.waiting.forEach(Runnable::run);
                         })));

@@ -33,6 +33,8 @@ public final class Link {
     /** On a full line, one connection may get nothing for seconds. */
     private static final long LONGEST_GAP_NS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final int MOST_REPRIEVES = 3;
+
     private static final Call PING = Call.get(Frames.PING);
 
     /**
@@ -73,6 +75,7 @@ public final class Link {
     private @Nullable Throwable ended;
     private Timer watch = Timer.NONE;
     private int lastId;
+    private int reprieves;
 
     /** The requests without an answer, pings aside. */
     private int waiting;
@@ -315,6 +318,10 @@ public final class Link {
         watch = Timer.NONE;
         if (!isIdle() && stirred) {
             stirred = false;
+            reprieves = 0;
+            watchSoon();
+        } else if (!isIdle() && isOpen() && links.routes().isSlow() && reprieves++ < MOST_REPRIEVES) {
+            // A new connection would be no quicker.
             watchSoon();
         } else if (!isIdle()) {
             end(new IOException("it answers nothing"));
@@ -375,6 +382,16 @@ public final class Link {
         @Override
         public boolean isCrowdedOut() {
             return links.isLineFull();
+        }
+
+        @Override
+        public boolean isClusterSlow() {
+            return links.routes().isSlow();
+        }
+
+        @Override
+        public void onOverdue() {
+            links.routes().dials().onSlowSign();
         }
 
         @Override

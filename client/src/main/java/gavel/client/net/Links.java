@@ -252,6 +252,26 @@ public final class Links implements Transport {
     }
 
     private CompletableFuture<Channel> connect(int validator) {
+        CompletableFuture<Channel> opened = new CompletableFuture<>();
+        routes.dials()
+                .request(
+                        validator,
+                        dial -> {
+                            var _ = handshake(validator).whenComplete((channel, failure) -> {
+                                if (failure == null) {
+                                    opened.complete(channel);
+                                } else {
+                                    opened.completeExceptionally(failure);
+                                }
+                                loop.execute(() -> dial.ended(failure == null));
+                            });
+                        },
+                        () -> opened.completeExceptionally(
+                                new IOException("it was not dialled, since the cluster is too busy for more connections")));
+        return opened;
+    }
+
+    private CompletableFuture<Channel> handshake(int validator) {
         connections.incrementAndGet();
         return isClosed()
                 ? CompletableFuture.failedFuture(new IOException("the client is closed"))

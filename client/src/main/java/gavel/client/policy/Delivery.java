@@ -330,6 +330,7 @@ public final class Delivery {
             attempt.measure();
             if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
+                routes.dials.onQuickReceipt();
             }
             routes.backlog.wake(attempt.sentNs);
         }

@@ -37,6 +37,7 @@ public final class Routes {
     final Outage outage = new Outage();
     final Backlog backlog;
     final Window window;
+    final DialBudget dials;
 
     private final Cluster cluster;
     private final Transport transport;
@@ -70,10 +71,20 @@ public final class Routes {
         this.transport = transport;
         this.slowUntilNs = transport.monotonicNs();
         this.laggingUntilNs = slowUntilNs;
+        this.dials = new DialBudget(this, transport);
         this.backlog = new Backlog(transport);
         this.window = new Window(cluster.size());
         this.routes =
                 IntStream.rangeClosed(1, cluster.size()).mapToObj(Route::new).toList();
+    }
+
+    public DialBudget dials() {
+        return dials;
+    }
+
+    /** Whether a close is near, and the whole cluster seems short of time. Nothing should then be sent that can wait. */
+    public boolean isSlow() {
+        return dials.isSlow();
     }
 
     /** Dials unless there is a connection, and notes that it is wanted. */
@@ -231,6 +242,9 @@ public final class Routes {
         long nowNs = transport.monotonicNs();
         outlookNs = nowNs;
         expectedMs = outlook.waitMs();
+        if (TimeUnit.MILLISECONDS.toNanos(expectedMs) > DialBudget.SLOW_NS) {
+            dials.onSlowSign();
+        }
         for (Route route : routes) {
             if (!route.equals(from)) {
                 route.setNamed(outlook.names(route.validator), nowNs);
@@ -377,6 +391,9 @@ public final class Routes {
     }
 
     private void noteLag(long waitNs) {
+        if (waitNs > DialBudget.SLOW_NS + roundTripNs) {
+            dials.onSlowSign();
+        }
         if (waitNs > 2 * calmNoticeNs()) {
             laggingUntilNs = remembered(laggingUntilNs, waitNs);
         }

@@ -20,6 +20,9 @@ public final class SilenceWatch {
     /** A validator that was paused answers on both connections at about the same time. */
     private static final long HEAD_START_NS = MILLISECONDS.toNanos(200);
 
+    /** In a slow cluster, a connection that has worked so lately is not tested. */
+    private static final long SILENCE_WHILE_SLOW_NS = MILLISECONDS.toNanos(20_000);
+
     private static final long RETRY_NS = MILLISECONDS.toNanos(1_000);
 
     /** A ping would wait behind a longer body, so one goes ahead of it. */
@@ -51,6 +54,12 @@ public final class SilenceWatch {
 
         /** The bodies of the unanswered requests on all the client's connections, which share its line. */
         long bytesOnTheirWay();
+
+        /** Whether the whole cluster seems short of time, so that silence is no news. */
+        boolean isClusterSlow();
+
+        /** An answer is overdue or a pong was late, though the connection works. */
+        void onOverdue();
 
         void ping();
 
@@ -110,6 +119,9 @@ public final class SilenceWatch {
         if (pinged) {
             pinged = false;
             lagNs = Math.max(lagNs, heardNs - pingedNs);
+            if (heardNs - pingedNs > PATIENCE_NS) {
+                connection.onOverdue();
+            }
             lagAtNs = heardNs;
             lookBy(heardNs);
         }
@@ -148,8 +160,13 @@ public final class SilenceWatch {
         }
         long nowNs = transport.monotonicNs();
         long leftNs = pinged ? untilPongIsLateNs(waits, nowNs) : untilAnswerIsLateNs(waits, nowNs);
+        if (leftNs <= 0 && !pinged && waits.stream().anyMatch(wait -> isHeardSince(wait.askedNs())) && isHeardSince(nowNs - 2 * BETWEEN_PINGS_NS)) {
+            connection.onOverdue();
+        }
         if (leftNs > 0) {
             lookBy(nowNs + leftNs);
+        } else if (isHeardSince(nowNs - SILENCE_WHILE_SLOW_NS) && connection.isClusterSlow()) {
+            lookBy(nowNs + BETWEEN_PINGS_NS);
         } else if (!pinged) {
             ping();
             lookBy(nowNs + PATIENCE_NS);

@@ -64,6 +64,7 @@ public final class Upkeep {
 
     /** The client may bid in an auction that closes then. */
     public void expect(long closeNs) {
+        routes.dials.expect(closeNs);
         long leftNs = closeNs - transport.wallNs();
         if (leftNs > 0 && closesNs.add(closeNs) && leftNs < SPARES_FROM_NS) {
             keepOpen();
@@ -88,7 +89,7 @@ public final class Upkeep {
         closesNs.headSet(transport.wallNs() - SPARES_BY_NS).clear();
         Long nextNs = closesNs.ceiling(transport.wallNs() - ROUND_NS);
         long leftNs = nextNs == null ? Long.MAX_VALUE : nextNs - transport.wallNs();
-        if (leftNs > ROUND_NS) {
+        if (leftNs > ROUND_NS && !routes.isSlow()) {
             tend(leftNs);
         }
         if (kept || !closesNs.isEmpty() || !linked().isEmpty()) {
