@@ -1,12 +1,12 @@
 package gavel.client;
 
-import gavel.client.policy.Upkeep;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Errands;
 import gavel.client.policy.Parcel;
 import gavel.client.policy.Routes;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
+import gavel.client.policy.Upkeep;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
@@ -144,23 +144,24 @@ final class ManualTransport implements Transport, Errands {
 
     @Override
     public void dial(int validator) {
-        routes.dials().request(
-                validator,
-                dial -> {
-                    dials++;
-                    if (!swamped && !isGone.test(validator)) {
-                        var _ = after(4 * ONE_WAY_NS, () -> {
-                            dial.ended(true);
-                            routes.onOpened(validator);
-                        });
-                    } else if (dialsTimeOut) {
-                        var _ = after(ns(5_000), () -> {
-                            dial.ended(false);
-                            routes.onEnded(validator);
-                        });
-                    }
-                },
-                () -> routes.onEnded(validator));
+        routes.dials()
+                .request(
+                        validator,
+                        dial -> {
+                            dials++;
+                            if (!swamped && !isGone.test(validator)) {
+                                var _ = after(4 * ONE_WAY_NS, () -> {
+                                    dial.ended(true);
+                                    routes.onOpened(validator);
+                                });
+                            } else if (dialsTimeOut) {
+                                var _ = after(ns(5_000), () -> {
+                                    dial.ended(false);
+                                    routes.onEnded(validator);
+                                });
+                            }
+                        },
+                        () -> routes.onEnded(validator));
     }
 
     @Override

@@ -1,8 +1,8 @@
 package gavel.sim;
 
-import gavel.client.policy.DialBudget;
 import gavel.client.Fate;
 import gavel.client.policy.Delivery;
+import gavel.client.policy.DialBudget;
 import gavel.client.policy.Errands;
 import gavel.client.policy.Parcel;
 import gavel.client.policy.Routes;

@@ -266,8 +266,8 @@ public final class Links implements Transport {
                                 loop.execute(() -> dial.ended(failure == null));
                             });
                         },
-                        () -> opened.completeExceptionally(
-                                new IOException("it was not dialled, since the cluster is too busy for more connections")));
+                        () -> opened.completeExceptionally(new IOException(
+                                "it was not dialled, since the cluster is too busy for more connections")));
         return opened;
     }
 

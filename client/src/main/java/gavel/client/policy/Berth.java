@@ -42,13 +42,10 @@ final class Berth {
         return waiting;
     }
 
-    /** A full connection is now better than one that has not opened. */
+    /** The connections that have opened are now filled, and the rest goes to those that have not. */
     private void giveUp() {
         waiting = false;
-        long nowNs = routes.transport().monotonicNs();
-        if (!delivery.isOver() && !delivery.sendFirst(route -> route.isOpen() && route.grade(nowNs) != Grade.FAILED)) {
-            delivery.sendOne();
-        }
+        delivery.sendOne();
     }
 
     private void tryToLeave() {

@@ -1,6 +1,5 @@
 package gavel.client.policy;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * All of one client's handshakes pass here, whatever wants them. Each reader and each bid looks elsewhere when an answer is late, and

@@ -160,7 +160,10 @@ public final class SilenceWatch {
         }
         long nowNs = transport.monotonicNs();
         long leftNs = pinged ? untilPongIsLateNs(waits, nowNs) : untilAnswerIsLateNs(waits, nowNs);
-        if (leftNs <= 0 && !pinged && waits.stream().anyMatch(wait -> isHeardSince(wait.askedNs())) && isHeardSince(nowNs - 2 * BETWEEN_PINGS_NS)) {
+        if (leftNs <= 0
+                && !pinged
+                && waits.stream().anyMatch(wait -> isHeardSince(wait.askedNs()))
+                && isHeardSince(nowNs - 2 * BETWEEN_PINGS_NS)) {
             connection.onOverdue();
         }
         if (leftNs > 0) {
