@@ -1,6 +1,7 @@
 import gavel.client.*;
 import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
+import gavel.client.read.RollReader;
 import gavel.protocol.*;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.*;
@@ -10,7 +11,7 @@ import gavel.wire.Digest;
 import java.security.SecureRandom;
 
 /**
- * What a read of an account's entries costs a validator, on a running local cluster of one shard. Each account has 37
+ * What a read of an account's entries costs all validators together, by a search and by an extract, on a running local cluster of one shard. Each account has 37
  * entries, as on the day, and each of those is in another batch. Every answer is checked.
  *
  * <pre>java --add-modules jdk.incubator.vector -cp 'target/gavel/lib/*' benchmarks/ReadCost.java CLUSTER_FOLDER PID...</pre>
@@ -18,7 +19,7 @@ import java.security.SecureRandom;
 static final int ACCOUNTS = 2_000;
 
 static final int ENTRIES = 37;
-static final int AT_ONCE = 32;
+static final int AT_ONCE = 128;
 static final SecureRandom RANDOM = new SecureRandom();
 
 record Account(String name, SigningKey key, List<Digest> slots) {}
@@ -37,9 +38,9 @@ void main(String[] args) {
                 .toList();
         AuctionInfo auction = fill(client, client.exchange(folder.exchange()), name, accounts);
         for (int round = 0; round < 3; round++) {
-            measure("nothing is new", client, auction, accounts, ENTRIES, 10, validators);
-            measure("one is new", client, auction, accounts, ENTRIES - 1, 5, validators);
-            measure("a bare key", client, auction, accounts, 0, 1, validators);
+            measure("a search, nothing is new", accounts, 5, validators, it -> search(client, auction, it, ENTRIES));
+            measure("a search, a bare key", accounts, 1, validators, it -> search(client, auction, it, 0));
+            measure("an extract, a bare key", accounts, 5, validators, it -> extract(client, it));
         }
     }
 }
@@ -70,35 +71,45 @@ AuctionInfo fill(Client client, Exchange exchange, String name, List<Account> ac
     return auction;
 }
 
-void measure(
-        String what,
-        Client client,
-        AuctionInfo auction,
-        List<Account> accounts,
-        int known,
-        int passes,
-        List<ProcessHandle> validators) {
-    Consumer<Account> read = it -> check(client.reader()
+void search(Client client, AuctionInfo auction, Account it, int known) {
+    check(client.reader()
                     .entries(auction, it.name(), it.key(), it.slots().subList(0, known), Futures.PATIENCE)
                     .join()
                     .complete()
                     .entries()
                     .count()
             == ENTRIES - known);
+}
+
+void extract(Client client, Account it) {
+    check(client.rolls()
+                    .read(new RollReader.Holder(it.name(), it.key(), List.of(), ENTRIES))
+                    .join()
+                    .orElseThrow()
+                    .extract()
+                    .news()
+                    .getLast()
+                    .count()
+            == ENTRIES);
+}
+
+void measure(String what, List<Account> accounts, int passes, List<ProcessHandle> validators, Consumer<Account> read) {
     long cpuNs = cpuNs(validators);
     for (int pass = 0; pass < passes; pass++) {
         accounts.stream()
                 .gather(Gatherers.mapConcurrent(AT_ONCE, it -> timeNs(() -> read.accept(it))))
                 .toList();
     }
-    long answers = (long) passes * ACCOUNTS * client.cluster().quorum();
-    long eachNs = (cpuNs(validators) - cpuNs) / answers;
+    long eachNs = (cpuNs(validators) - cpuNs) / ((long) passes * ACCOUNTS);
     long[] alone = accounts.stream()
-            .limit(200)
-            .mapToLong(it -> timeNs(() -> read.accept(it)))
+            .limit(100)
+            .mapToLong(it -> {
+                LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+                return timeNs(() -> read.accept(it));
+            })
             .sorted()
             .toArray();
-    IO.println("%s: %d µs of a validator's processor for each answer; alone, a read takes %.1f ms"
+    IO.println("%s: %d µs of the validators' processors for each read; alone, a read takes %.1f ms"
             .formatted(what, eachNs / 1_000, alone[alone.length / 2] / 1e6));
 }
 
