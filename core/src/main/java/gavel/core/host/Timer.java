@@ -44,9 +44,11 @@ public enum Timer {
     // Rolls
 
     /** Traders' questions share one roll call in this time. */
-    ROLL_PERIOD(ofMillis(40)),
+    ROLL_PERIOD(ofMillis(80)),
     /** So do the pushes to those that watch. */
     ROLL_PUSH_PERIOD(ofMillis(100)),
+    /** From the call for a push until its caller's tips have passed those that the signers noted. */
+    ROLL_LEAD(ofMillis(50)),
     /** Between a signer's looks at whether it holds all that a call needs. */
     ROLL_LOOK(ofMillis(10)),
     /** When a caller asks again, unless a quorum has answered sooner. */

@@ -13,11 +13,11 @@ public sealed interface RollMessage extends Message {
     /** How far each lane of an auction is to be counted. */
     record Frontier(Digest auction, List<LaneMessage.Height> heights) {}
 
-    /** The receiver notes what it has promised by now, and signs what that gives these askers. */
+    /** The receiver notes what it has promised by now. If that is wanted at once, it signs what that gives these askers. */
     @Tag(180)
-    record Call(long number, List<Asker> askers) implements RollMessage {}
+    record Call(long number, List<Asker> askers, boolean atOnce) implements RollMessage {}
 
-    /** The answers differed, since some asker was bidding. The receiver signs again, and counts at least this far. */
+    /** Answers differ while an asker is bidding. So the receiver signs, or signs again, and counts at least this far. */
     @Tag(181)
     record Recall(long number, List<Frontier> frontiers) implements RollMessage {}
 

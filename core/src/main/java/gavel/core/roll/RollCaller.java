@@ -70,9 +70,15 @@ final class RollCaller {
         this.then = then;
     }
 
-    void start() {
+    /** Unless the answer is wanted at once, it spares the shard a first round that would often be in vain. */
+    void start(boolean atOnce) {
         self.host().after(Timer.ROLL_LIFE.duration(), () -> finish(Optional.empty()));
-        beginRound(_ -> new RollMessage.Call(number, askers));
+        if (atOnce) {
+            beginRound(_ -> new RollMessage.Call(number, askers, true));
+        } else {
+            self.broadcast(new RollMessage.Call(number, askers, false));
+            self.host().after(Timer.ROLL_LEAD.duration(), () -> recall(0));
+        }
     }
 
     void onSigned(int signer, RollMessage.Signed signed) {

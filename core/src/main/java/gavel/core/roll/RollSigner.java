@@ -47,12 +47,13 @@ final class RollSigner {
         long block = Long.MAX_VALUE;
 
         /** Present while the caller waits for a signature. */
-        Optional<Heights> wanted = Optional.of(Heights.NONE);
+        Optional<Heights> wanted;
 
         Call(int caller, RollMessage.Call message) {
             this.caller = caller;
             this.number = message.number();
             this.askers = message.askers();
+ this.wanted = message.atOnce() ? Optional.of(Heights.NONE) : Optional.empty();
         }
     }
 
@@ -74,7 +75,7 @@ final class RollSigner {
 
     void onCall(int caller, RollMessage.Call message) {
         int askers = message.askers().size();
-        if (askers > RollMessage.MOST_ASKERS || !affords(caller, askers)) {
+        if (askers > RollMessage.MOST_ASKERS || !affords(caller, message.atOnce() ? askers : 0)) {
             return;
         }
 

@@ -33,7 +33,7 @@ public final class Rolls {
     static final int MOST_FOR_A_KEY = 16;
 
     /** Calls are so many times further apart while receipts are slow. */
-    private static final int STRAINED = 4;
+    private static final int STRAINED = 2;
 
     /** Whom a call is for. Watchers are often bidding, and would cost those who wait a second round. */
     public enum Kind {
@@ -172,6 +172,6 @@ public final class Rolls {
                 });
         callers.put(number, caller);
         gathering.underWay++;
-        caller.start();
+        caller.start(kind == Kind.QUESTION);
     }
 }

@@ -57,7 +57,8 @@ final class RollRoutes {
                 request,
                 body -> backend.checkSignature(request, () -> {
                     RollQuestion question = Request.parse("the question", () -> Wire.decode(RollQuestion.class, body));
-                    if (!question.verify(
+                    boolean isProved = question.signed().filter(it -> request.caller().hasProved(it.key())).isPresent();
+ if (!isProved && !question.verify(
                             backend.cluster(), backend.validator().self().validator())) {
                         throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator");
                     }

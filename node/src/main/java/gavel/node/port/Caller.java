@@ -29,6 +29,7 @@ public final class Caller {
     private final Object address;
     private final ConnectionTable<Caller> table;
     private final ConnectionTable<Caller> httpTable;
+    private volatile Optional<VerifyingKey> provedKey = Optional.empty();
     private volatile EventLoop loop;
     /** What waits for the end of a move. */
     private @Nullable List<Runnable> postponed;
@@ -77,9 +78,15 @@ public final class Caller {
     }
 
     public void proved(VerifyingKey key) {
+        provedKey = Optional.of(key);
         party = key;
         provedAccount = true;
         takePlace(key);
+    }
+
+    /** Whether this is the key that it last proved. For any thread. */
+    public boolean hasProved(VerifyingKey key) {
+        return provedKey.filter(key::equals).isPresent();
     }
 
     /** Whether it has neither proved an account nor had a receipt. */
