@@ -42,6 +42,11 @@ public abstract class ClusterAction extends Action {
         return true;
     }
 
+    /** The client for this command. */
+    protected Client client(Network network) {
+        return network.client();
+    }
+
     @Override
     protected Exit run() throws Exception {
         if (!followsHandovers()) {
@@ -50,7 +55,7 @@ public abstract class ClusterAction extends Action {
         successors = cluster.successors(this::note);
         while (true) {
             List<Cluster> known = successors.known();
-            Client client = untilTheEnd(new Network(known.getLast())).client();
+            Client client = client(untilTheEnd(new Network(known.getLast())));
             try {
                 return runOnce(client);
             } catch (Failure | ClusterException | IllegalArgumentException e) {

@@ -59,7 +59,7 @@ class ExtractsTest {
         venue.weather.asked.clear();
         assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
 
-        assertThat(asked()).containsOnly("roll", "entries");
+        assertThat(asked()).containsExactly("roll", "entries", "roll");
         assertThat(player.charged()).containsExactlyInAnyOrder("north 20", "south 30");
     }
 

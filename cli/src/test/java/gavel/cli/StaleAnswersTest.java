@@ -358,6 +358,7 @@ class StaleAnswersTest {
             remembered = Optional.empty();
         }
         if (path.equals(Urls.ROLL) && (stale || remembered.isPresent())) {
+            request.markWithoutQuorum();
             request.fail(503, "no quorum has signed its roll", new byte[0]);
             return false;
         }

@@ -118,7 +118,7 @@ class RollLiarsTest {
         servers.script = onWatch(asked -> {
             Extract first = extract(question(asked), 0, TRUE, now(HOUR_NS));
             Extract second = extract(question(asked), 1, TRUE, now(HOUR_NS));
-            CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS).execute(() -> {
+            CompletableFuture.delayedExecutor(18, TimeUnit.SECONDS).execute(() -> {
                 push(asked, first);
                 push(asked, second);
             });

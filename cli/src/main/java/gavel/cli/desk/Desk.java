@@ -16,6 +16,7 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.roll.Extract;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +62,10 @@ final class Desk {
     }
 
     Overview overview() {
+        return trader.refresh().flatMap(this::overview).orElseGet(this::agreedOverview);
+    }
+
+    private Overview agreedOverview() {
         // The folder learns the auctions even without a quorum, so that the stored overview has them.
         Doubt doubt = new Doubt();
         CompletableFuture<List<AuctionInfo>> listed =
@@ -84,16 +89,20 @@ final class Desk {
         }
     }
 
-    /** As the last push has it, which may be a second old. Without a recent one it asks the validators. */
+    /** As the last push has it, which may be some seconds old. If pushes are late it fails, since more questions would not help. */
     Overview pushedOverview() {
-        return watch.current()
-                .filter(extract -> extract.schedule().successor().isEmpty())
-                .flatMap(trader::account)
-                .map(account -> {
-                    clockAheadNs = Optional.of(client.clock().guessNs() - Times.nowNs());
-                    return overview(trader.knownAuctions(), account);
-                })
-                .orElseGet(this::overview);
+        if (watch.isLate()) {
+            throw new ClusterException(false, "no validator has lately shown a quorum's signatures");
+        }
+        return watch.current().flatMap(this::overview).orElseGet(this::overview);
+    }
+
+    private Optional<Overview> overview(Extract extract) {
+        clockAheadNs = Optional.of(client.clock().guessNs() - Times.nowNs());
+        past.hear();
+        return trader.account(extract)
+                .filter(_ -> extract.schedule().successor().isEmpty())
+                .map(account -> overview(trader.knownAuctions(), account));
     }
 
     private Overview overview(List<AuctionInfo> auctions, AccountInfo account) {
@@ -127,6 +136,10 @@ final class Desk {
 
     /** Throws if the auction does not end soon, and the page then asks again. */
     AuctionInfo end(Digest auction) {
+        return watch.end(auction).orElseGet(() -> agreedEnd(auction));
+    }
+
+    private AuctionInfo agreedEnd(Digest auction) {
         return Futures.await(locate(auction).client().reader().end(auction));
     }
 
@@ -134,7 +147,7 @@ final class Desk {
         Located found = locate(auction);
         // The folder may not have heard of a curtailment.
         boolean mayBeCut = found.auction().hasEnded() && listing(auction).hasDivisibleLots();
-        return found.trader().awards(mayBeCut ? end(auction) : found.auction());
+        return found.trader().awards(mayBeCut ? agreedEnd(auction) : found.auction());
     }
 
     private Overview overview(List<AuctionInfo> auctions, Optional<Funds> funds, Optional<String> refusal) {

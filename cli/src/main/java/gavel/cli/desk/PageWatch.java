@@ -1,8 +1,12 @@
 package gavel.cli.desk;
 
+import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.read.Watch;
 import gavel.client.trader.Trader;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.roll.Extract;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,7 @@ final class PageWatch {
     private final Trader trader;
     private Optional<Started> started = Optional.empty();
     private boolean isSeen;
+    private volatile CompletableFuture<Boolean> change = new CompletableFuture<>();
 
     PageWatch(Trader trader) {
         this.trader = trader;
@@ -41,12 +46,45 @@ final class PageWatch {
         return started.flatMap(it -> it.watch().current());
     }
 
+    /** Whether a page is open, and no validator pushes. */
+    synchronized boolean isLate() {
+        return started.filter(it -> it.pushed().isDone() && it.watch().witness().isEmpty())
+                .isPresent();
+    }
+
+    /** Waits for the pushes to show the auction's end, and throws if they do not soon. It is empty if they cannot show it. */
+    Optional<AuctionInfo> end(Digest auction) {
+        long untilNs = System.nanoTime() + Futures.PATIENCE.toNanos();
+        while (true) {
+            CompletableFuture<Boolean> next = change;
+            Optional<AuctionInfo> known = trader.knownAuctions().stream()
+                    .filter(it -> it.id().equals(auction))
+                    .findFirst();
+            if (known.isEmpty() || (current().isEmpty() && !isLate())) {
+                return Optional.empty();
+            } else if (known.get().hasEnded()) {
+                return known;
+            } else if (!next.copy()
+                    .completeOnTimeout(false, untilNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    .join()) {
+                throw new ClusterException(false, known.get().name() + " has not ended yet");
+            }
+        }
+    }
+
+    private void onChange(CompletableFuture<Boolean> pushed) {
+        CompletableFuture<Boolean> awaited = change;
+        change = new CompletableFuture<>();
+        awaited.complete(true);
+        pushed.complete(true);
+    }
+
     private synchronized Started start() {
         isSeen = true;
         if (started.isEmpty()) {
             CompletableFuture<Boolean> pushed = new CompletableFuture<Boolean>()
                     .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-            started = Optional.of(new Started(trader.watch(true, () -> pushed.complete(true)), pushed));
+            started = Optional.of(new Started(trader.watch(true, () -> onChange(pushed)), pushed));
             stopIfUnseen();
         }
         return started.orElseThrow();

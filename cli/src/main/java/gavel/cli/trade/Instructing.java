@@ -6,6 +6,7 @@ import gavel.cli.Failure;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Network;
 import gavel.client.clock.Moment;
 import gavel.client.trader.Bids;
 import gavel.client.trader.NotSent;
@@ -39,6 +40,12 @@ abstract class Instructing extends TraderAction {
     abstract void getReady(Bids bids);
 
     abstract Exit give(Client client, Trader trader, Bids bids, Request request);
+
+    /** It has just heard from its validator when it sends, so a second connection would seldom be worth its handshake. */
+    @Override
+    protected final Client client(Network network) {
+        return network.client(1);
+    }
 
     /** A command that is held up must not override one that was typed after it. */
     @Override

@@ -82,6 +82,7 @@ class BoardRoutesTest {
         String path = request.address().replaceFirst("[?].*", "");
         if (path.equals(Urls.ROLL)) {
             // Only without an extract does the board go by validators' words.
+            request.markWithoutQuorum();
             request.fail(503, "no quorum has signed its roll", new byte[0]);
             return false;
         }

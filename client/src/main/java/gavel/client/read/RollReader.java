@@ -29,16 +29,25 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Gets an {@link Extract} from one validator, which gives the time, the auctions and an account's view under a quorum's signatures. It
- * asks more only if that one is slow or false. What it cannot get soon is left to the reads that ask a quorum themselves, which also
+ * asks more only if that one is silent or false, and fewer the slower they are. What it cannot get is left to the reads that ask a quorum themselves, which also
  * explain a refusal or an outage. Thread-safe.
  */
 public final class RollReader {
-    /** A handshake and two rounds of a roll call, with room to spare. After each such wait it has asked twice as many. */
-    private static final Duration PATIENCE = Duration.ofMillis(250);
+    /** A handshake, and a roll call or the notice that one is under way. */
+    private static final Duration PATIENCE = Duration.ofMillis(300);
 
-    private static final Duration LONGEST = Duration.ofSeconds(3);
+    /** So many are asked at that pace while none gives a sign of life. With a third of them gone, they are seldom all gone. */
+    private static final int ASKED_SOON = 4;
 
-    /** After a failure it asks nobody for so long, or every read in an outage would wait twice. */
+    /** If the cluster or the line is slow, more questions would only slow it further. A liar gains as long by seeming busy. */
+    private static final Duration BUSY_PATIENCE = Duration.ofMillis(1_500);
+
+    /** When it gives up, once some validator has said that it cannot make a roll. */
+    private static final Duration LONGEST_IN_AN_OUTAGE = Duration.ofSeconds(3);
+
+    private static final Duration LONGEST = Duration.ofSeconds(9);
+
+    /** After that it asks nobody for twice as long as it has tried, and at least this, or every read in an outage would wait twice. */
     private static final Duration REST = Duration.ofSeconds(5);
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -47,7 +56,7 @@ public final class RollReader {
     public record Holder(String account, SigningKey key, List<Cursor> known, int mostEntries) {}
 
     /** An extract that has verified. */
-    public record Answer(RollQuestion question, Extract extract) {}
+    public record Answer(RollQuestion question, Moment asked, Extract extract) {}
 
     private final Client client;
     private final Cluster cluster;
@@ -124,8 +133,12 @@ public final class RollReader {
         private final long beganNs = System.nanoTime();
         private List<Integer> order = List.of();
         private int asked;
+        private int ended;
+
+        /** Those that are in no position to make a roll, or lie. A busy one is not among them. */
         private int failed;
-        private boolean noticed;
+
+        private boolean isSlow;
         private Timer timer = Timer.NONE;
 
         Asking(int shard, Optional<Holder> holder) {
@@ -146,28 +159,33 @@ public final class RollReader {
             return result;
         }
 
+        /** Asks one more, or as many more as have failed. */
         private void widen() {
             timer.cancel();
+            long triedNs = System.nanoTime() - beganNs;
             if (result.isDone()) {
                 return;
-            }
-            if (failed == order.size() || links.isClosed() || System.nanoTime() - beganNs >= LONGEST.toNanos()) {
-                restUntilNs = System.nanoTime() + REST.toNanos();
+            } else if (failed == order.size()
+                    || links.isClosed()
+                    || triedNs >= (failed > 0 && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST).toNanos()) {
+                restUntilNs = System.nanoTime() + Math.max(REST.toNanos(), 2 * triedNs);
                 result.complete(Optional.empty());
                 return;
             }
-            for (int wanted = Math.clamp(2L * asked, 1, order.size()); asked < wanted; asked++) {
+            for (int wanted = Math.min(asked + Math.max(1, failed), order.size()); asked < wanted; asked++) {
                 ask(order.get(asked));
             }
-            timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessArriving);
+            timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessSlow);
         }
 
-        /** If the cluster or the line is slow, more questions would only slow it further. A liar gains a second by saying so. */
-        private void widenUnlessArriving() {
-            if (noticed || links.isReceivingFromAny(order.subList(0, asked))) {
-                boolean isLarge = holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
-                        .isPresent();
-                timer = links.loop().after(isLarge ? LONGEST.toNanos() : 3 * PATIENCE.toNanos(), this::widen);
+        private void widenUnlessSlow() {
+            boolean isArriving = links.isReceivingFromAny(order.subList(0, asked));
+            if (isArriving
+                    && holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
+                            .isPresent()) {
+                timer = links.loop().after(LONGEST.toNanos(), this::widen);
+            } else if (isSlow || isArriving || asked >= ASKED_SOON) {
+                timer = links.loop().after(BUSY_PATIENCE.minus(PATIENCE).toNanos(), this::widen);
             } else {
                 widen();
             }
@@ -176,24 +194,29 @@ public final class RollReader {
         private void ask(int validator) {
             Moment began = Moment.now();
             RollQuestion question = question(validator, holder);
-            var _ = links.to(validator)
-                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), () -> noticed = true)
-                    .thenComposeAsync(reply -> {
+            CompletableFuture<Reply> answer = links.to(validator)
+                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), () -> isSlow = true);
+            var _ = answer.thenComposeAsync(reply -> {
                         long answeredNs = System.nanoTime();
                         return verify(shard, question, reply).thenAccept(extract -> {
                             takeTime(extract, began, answeredNs);
                             holder.filter(_ -> extract.own().isPresent())
                                     .ifPresent(it -> identify(shard, validator, it));
-                            result.complete(Optional.of(new Answer(question, extract)));
+                            result.complete(Optional.of(new Answer(question, began, extract)));
                         });
                     })
-                    .whenCompleteAsync(
-                            (_, _) -> {
-                                if (++failed == asked || result.isDone()) {
-                                    widen();
-                                }
-                            },
-                            links.loop());
+                    .whenCompleteAsync((_, _) -> onEnded(answer), links.loop());
+        }
+
+        private void onEnded(CompletableFuture<Reply> answer) {
+            boolean isBusy = !answer.isCompletedExceptionally()
+                    && answer.resultNow().isBusy()
+                    && !answer.resultNow().withoutQuorum();
+            isSlow |= isBusy;
+            failed += isBusy ? 0 : 1;
+            if ((++ended == asked && !isBusy) || result.isDone()) {
+                widen();
+            }
         }
     }
 }

@@ -29,16 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Watch implements AutoCloseable {
     /** A validator is left once its pushes are so much older than they should be. Under load they give way to bids. */
-    private static final Duration SLACK = Duration.ofSeconds(10);
+    private static final Duration SLACK = Duration.ofSeconds(30);
 
     /** A push that took longer would misdate an instruction. */
     private static final Duration PROMPT = Duration.ofSeconds(1);
 
     /** A view that is so much older than it should be is not called current. */
-    private static final Duration LATE = Duration.ofSeconds(3);
+    private static final Duration LATE = Duration.ofSeconds(5);
 
-    private static final Duration LOOK = Duration.ofSeconds(2);
-    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(16);
+    private static final Duration LOOK = Duration.ofSeconds(5);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(32);
+    private static final Duration LONGEST_PROMPT_PAUSE = Duration.ofSeconds(8);
 
     /** Pushes that wait to be checked. A validator sends two a second at most. */
     private static final int MOST_WAITING = 16;
@@ -73,7 +74,7 @@ public final class Watch implements AutoCloseable {
     private volatile Optional<Pushed> kept = Optional.empty();
     private volatile boolean closed;
 
-    /** If it is prompt, a change comes within a second, and not only with the next regular push. */
+    /** If it is prompt, a change comes as soon as the validator has time, and not only with the next regular push. */
     public Watch(Client client, int shard, boolean prompt, Keeper keeper) {
         this.client = client;
         this.shard = shard;
@@ -100,11 +101,7 @@ public final class Watch implements AutoCloseable {
 
     private boolean isRecent(Pushed push) {
         Moment now = Moment.now();
-        return push.at().runsTo(now) && push.at().until(now).compareTo(period().plus(LATE)) < 0;
-    }
-
-    private Duration period() {
-        return prompt ? Limits.PROMPT_PUSH : Limits.PUSH;
+        return push.at().runsTo(now) && push.at().until(now).compareTo(Limits.PUSH.plus(LATE)) < 0;
     }
 
     @Override
@@ -134,8 +131,8 @@ public final class Watch implements AutoCloseable {
 
     /** Every watcher of a validator may have lost it at once. */
     private void beginLater() {
-        pause = Duration.ofNanos(
-                Math.clamp(2 * pause.toNanos(), PROMPT.toNanos(), (prompt ? period() : LONGEST_PAUSE).toNanos()));
+        pause = Duration.ofNanos(Math.clamp(
+                2 * pause.toNanos(), PROMPT.toNanos(), (prompt ? LONGEST_PROMPT_PAUSE : LONGEST_PAUSE).toNanos()));
         var _ = links.loop().after(links.random().nextLong(pause.toNanos()), () -> {
             var _ = start();
         });
@@ -151,6 +148,7 @@ public final class Watch implements AutoCloseable {
         private final AtomicInteger waiting = new AtomicInteger();
         private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
         private volatile boolean over;
+        private volatile boolean hasPushed;
 
         // These belong to the checks, which run one after another.
         private RollQuestion moved;
@@ -177,7 +175,7 @@ public final class Watch implements AutoCloseable {
 
         private void look() {
             Moment now = Moment.now();
-            Duration allowed = period().plus(SLACK);
+            Duration allowed = Limits.PUSH.plus(SLACK);
             if (now.stopwatchNs() - throughNs > allowed.toNanos() || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
@@ -196,7 +194,7 @@ public final class Watch implements AutoCloseable {
                     (_, failure) -> {
                         if (failure != null || !reply.isPart()) {
                             leave();
-                        } else if (came.stopwatchNs() - asked.stopwatchNs() > SLACK.toNanos()) {
+                        } else if (asked.until(came).compareTo(LATE) > 0) {
                             pause = Duration.ZERO;
                         }
                     },
@@ -221,7 +219,9 @@ public final class Watch implements AutoCloseable {
             verified = Optional.of(
                     new Pushed(validator, extract, came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
             Optional<Pushed> pushed = verified;
+            hasPushed = true;
             if (!closed && !keeper.keep(extract, moved)) {
+                kept = Optional.empty();
                 throw new CancellationException();
             }
             moved = moved.after(extract);
@@ -232,6 +232,11 @@ public final class Watch implements AutoCloseable {
             if (!over) {
                 over = true;
                 left.add(validator);
+                // One validator may have had trouble of its own.
+                if (!hasPushed) {
+                    verified = Optional.empty();
+                    kept = Optional.empty();
+                }
                 link.submit(Call.post(Urls.UNWATCH, question.nonce().bytes()), _ -> {}, _ -> {}, _ -> {});
                 if (!closed) {
                     beginLater();

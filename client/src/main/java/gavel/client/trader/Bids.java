@@ -247,6 +247,10 @@ public final class Bids {
 
     /** Starts the first read of a trader that will be given one request and no other. That may not need all that a folder far behind lacks. */
     public void getReadyForOne() {
+        if (trader.ahead.get().filter(it -> it.shown().hasAllOf(auction.id)).isPresent()) {
+            var _ = CompletableFuture.runAsync(auction::terms, Thread::startVirtualThread);
+            return;
+        }
         var _ = auction.survey.start(Survey.Depth.PAGE).thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
     }
 

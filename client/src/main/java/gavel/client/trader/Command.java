@@ -82,7 +82,8 @@ final class Command {
     }
 
     Outcome send(Caller caller, Progress progress, Duration patience) {
-        Reading reading = prepared(() -> isDirect() ? readIfQuick(caller) : readWhole());
+        Reading reading = prepared(() ->
+                auction.survey.since(caller.given()).orElseGet(() -> isDirect() ? readIfQuick(caller) : readWhole()));
         require(auction, reading);
         if (request instanceof Request.Again) {
             requireCancellations();

@@ -1,21 +1,25 @@
 package gavel.client.trader;
 
 import gavel.client.Futures;
+import gavel.client.clock.Moment;
 import gavel.client.read.RollReader;
 import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Cursor;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.Own;
 import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** Gets the account's {@link Extract}s, and takes the auctions and the admissions from them. Thread-safe. */
 record Extracts(Trader trader) {
     /** In an answer that somebody waits for. A folder that may lack more leaves it to a search, which sends only what it does lack. */
-    private static final int FEW = 1_024;
+    static final int FEW = 1_024;
 
     /**
      * One that has verified, and shows the account.
@@ -23,7 +27,51 @@ record Extracts(Trader trader) {
      * @param question has the cursors that its entries follow
      * @param isPushed whether it came unasked
      */
-    record Shown(Extract extract, RollQuestion question, boolean isPushed) {}
+    record Shown(Extract extract, RollQuestion question, boolean isPushed) {
+        boolean hasAllOf(Digest auction) {
+            return extract.holding(auction)
+                    .filter(it -> question.wants(it.cursor()))
+                    .isPresent();
+        }
+    }
+
+    /** One that was read to choose an auction, and can serve a request that was given before that. */
+    record Ahead(Shown shown, Moment asked) {
+        private static final Duration FRESH = Duration.ofSeconds(1);
+
+        boolean serves(Moment given, Digest auction) {
+            Moment now = Moment.now();
+            return !given.until(asked).isNegative()
+                    && asked.runsTo(now)
+                    && asked.until(now).compareTo(FRESH) < 0
+                    && shown.hasAllOf(auction);
+        }
+    }
+
+    /** It opens no store, so it asks for all entries. */
+    Optional<Ahead> readAhead() {
+        return Futures.join(trader.client
+                        .rolls()
+                        .read(new RollReader.Holder(trader.name(), trader.keys.likeliest(), List.of(), FEW)))
+                .filter(answer -> hear(answer.extract()))
+                .map(answer -> new Ahead(new Shown(answer.extract(), answer.question(), false), answer.asked()));
+    }
+
+    /** Takes its entries in every unsettled auction, or else asks a quorum for them. Says whether the folder now has all. */
+    boolean keep(Schedule schedule, Optional<Shown> shown) {
+        boolean whole = shown.isPresent();
+        for (AuctionInfo auction : schedule.auctions()) {
+            if (!auction.hasEnded()) {
+                whole &= trader.auction(auction.id())
+                        .survey
+                        .take(shown)
+                        .shortfall()
+                        .isEmpty();
+                trader.stores.of(auction.id()).keepLearnt();
+            }
+        }
+        return whole;
+    }
 
     /** A book that it has just sent comes back in the extract too, so that reading it back takes no search of the whole history. */
     Optional<Shown> read(Digest auction) {

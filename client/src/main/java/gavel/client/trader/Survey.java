@@ -4,6 +4,7 @@ import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.ask.SlowLine;
+import gavel.client.clock.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
@@ -159,7 +160,15 @@ final class Survey {
         }
     }
 
-    /** A whole read by a pushed extract, or else by asking a quorum. */
+    /** A whole read that has begun since a request was given, if choosing the auction has brought one. It serves once. */
+    Optional<Reading> since(Moment given) {
+        return trader.ahead
+                .getAndSet(Optional.empty())
+                .filter(it -> it.serves(given, auction))
+                .map(it -> take(Optional.of(it.shown())));
+    }
+
+    /** A whole read by an extract, or else by asking a quorum. */
     Reading take(Optional<Extracts.Shown> pushed) {
         last = read(Depth.WHOLE, pushed);
         return last;

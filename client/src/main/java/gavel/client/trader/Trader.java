@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,6 +46,7 @@ public final class Trader {
     final Keys keys;
     final Stores stores;
     final Catalogue catalogue;
+    final AtomicReference<Optional<Extracts.Ahead>> ahead = new AtomicReference<>(Optional.empty());
 
     /** The auctions of the books that are being set, once for each. */
     final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
@@ -128,7 +130,17 @@ public final class Trader {
 
     /** The same for choosing where to bid. Of those that ended long ago it may give what the folder heard then. */
     public List<AuctionInfo> auctionsToBidIn() {
-        return new Extracts(this).read(0).isPresent() ? catalogue.all() : auctions();
+        Optional<Extracts.Ahead> read = new Extracts(this).readAhead();
+        ahead.set(read);
+        return read.isPresent() ? catalogue.all() : auctions();
+    }
+
+    /** Brings the folder and the known auctions up to date by one extract, if one comes and the folder's key may read. */
+    public Optional<Extract> refresh() {
+        keys.reload();
+        Extracts extracts = new Extracts(this);
+        Optional<Extracts.Shown> shown = extracts.read(Extracts.FEW);
+        return shown.map(Extracts.Shown::extract).filter(extract -> extracts.keep(extract.schedule(), shown));
     }
 
     void letGoOfPast() {
@@ -141,7 +153,7 @@ public final class Trader {
      * Has one validator keep the folder, the known auctions and the validators' time current, until the watch is closed. That takes
      * one request, and each push bears a quorum's signatures.
      *
-     * @param prompt whether a change is to show within a second, as on a page. Otherwise it shows within 7 s
+     * @param prompt whether a change is to show at once, as on a page. Otherwise it shows within 12 s
      * @param changed runs after each push that may have changed something, on a thread of its own
      */
     public Watch watch(boolean prompt, Runnable changed) {
@@ -156,7 +168,7 @@ public final class Trader {
         }
     }
 
-    /** The account as a watch's {@link Watch#current} extract has it, with what the folder's bids hold, if it can read them all. */
+    /** The account as an extract has it that the folder has taken, with what the folder's bids hold, if it can read them all. */
     public Optional<AccountInfo> account(Extract current) {
         return current.own()
                 .map(Own::account)

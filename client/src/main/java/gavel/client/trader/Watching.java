@@ -2,7 +2,6 @@ package gavel.client.trader;
 
 import gavel.client.read.RollReader;
 import gavel.client.read.Watch;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
@@ -39,17 +38,7 @@ final class Watching implements Watch.Keeper {
         if (shown.isEmpty()) {
             var _ = trader.auctions();
         }
-        boolean whole = shown.isPresent();
-        for (AuctionInfo auction : extract.schedule().auctions()) {
-            if (!auction.hasEnded()) {
-                whole &= trader.auction(auction.id())
-                        .survey
-                        .take(shown)
-                        .shortfall()
-                        .isEmpty();
-                trader.stores.of(auction.id()).keepLearnt();
-            }
-        }
+        boolean whole = new Extracts(trader).keep(extract.schedule(), shown);
         last = whole ? Optional.of(extract) : Optional.empty();
         changed.run();
         return whole;

@@ -44,17 +44,17 @@ public enum Timer {
     // Rolls
 
     /** Traders' questions share one roll call in this time. */
-    ROLL_PERIOD(ofMillis(80)),
+    ROLL_PERIOD(ofMillis(150)),
     /** So do the pushes to those that watch. */
-    ROLL_PUSH_PERIOD(ofMillis(100)),
+    ROLL_PUSH_PERIOD(ofMillis(250)),
     /** From the call for a push until its caller's tips have passed those that the signers noted. */
     ROLL_LEAD(ofMillis(50)),
     /** Between a signer's looks at whether it holds all that a call needs. */
     ROLL_LOOK(ofMillis(10)),
     /** When a caller asks again, unless a quorum has answered sooner. */
-    ROLL_ROUND(ofMillis(300)),
+    ROLL_ROUND(ofMillis(500)),
     /** When a roll call is given up. No push is signed by a clock that is further behind the caller's. */
-    ROLL_LIFE(ofSeconds(2)),
+    ROLL_LIFE(ofSeconds(3)),
 
     // Admission
 

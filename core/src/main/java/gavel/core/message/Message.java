@@ -38,6 +38,11 @@ public sealed interface Message
         return false;
     }
 
+    /** Whether it may wait so even then, since no bid depends on it. */
+    default boolean ridesNearAClose() {
+        return false;
+    }
+
     /**
      * A sign of life, with the sender's clock.
      *

@@ -10,6 +10,16 @@ import java.util.List;
 public sealed interface RollMessage extends Message {
     int MOST_ASKERS = 512;
 
+    @Override
+    default boolean rides() {
+        return true;
+    }
+
+    @Override
+    default boolean ridesNearAClose() {
+        return true;
+    }
+
     /** How far each lane of an auction is to be counted. */
     record Frontier(Digest auction, List<LaneMessage.Height> heights) {}
 

@@ -33,7 +33,7 @@ final class RollSigner {
     private static final int ASKERS_PER_MESSAGE = 50;
 
     /** What a caller may have it work out in the life of a call. That takes a few hundredths of a core. */
-    private static final long MOST_ASKERS_AHEAD = 40_000;
+    private static final long MOST_ASKERS_AHEAD = 60_000;
 
     private final class Call {
         final int caller;
@@ -53,7 +53,7 @@ final class RollSigner {
             this.caller = caller;
             this.number = message.number();
             this.askers = message.askers();
- this.wanted = message.atOnce() ? Optional.of(Heights.NONE) : Optional.empty();
+            this.wanted = message.atOnce() ? Optional.of(Heights.NONE) : Optional.empty();
         }
     }
 

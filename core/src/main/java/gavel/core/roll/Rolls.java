@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 /** Gathers this process's askers into calls, at a pace that follows the demand, and answers its peers' calls. */
 public final class Rolls {
     /** So many calls need not wait for their period, after a quiet spell. */
-    private static final int BURST = 8;
+    private static final int BURST = 4;
 
     private static final int MOST_WAITING = 8 * RollMessage.MOST_ASKERS;
 
@@ -38,7 +38,7 @@ public final class Rolls {
     /** Whom a call is for. Watchers are often bidding, and would cost those who wait a second round. */
     public enum Kind {
         /** Its salt shows that the roll is fresh. */
-        QUESTION(Timer.ROLL_PERIOD.ns(), RollMessage.MOST_ASKERS / 4),
+        QUESTION(Timer.ROLL_PERIOD.ns(), RollMessage.MOST_ASKERS / 2),
         /** Only the signers' times show that. */
         PUSH(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS);
 

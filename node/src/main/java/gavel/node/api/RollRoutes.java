@@ -18,7 +18,7 @@ final class RollRoutes {
     private static final int MOST_BYTES = 256 << 10;
 
     /** A client that has heard nothing for a little longer asks another validator too. */
-    private static final int NOTICE_MS = 120;
+    private static final int NOTICE_MS = 180;
 
     private final Backend backend;
     private final Bodies bodies = new Bodies(MOST_BYTES, "a question has at most " + MOST_BYTES + " bytes", 8 << 20);
@@ -57,27 +57,43 @@ final class RollRoutes {
                 request,
                 body -> backend.checkSignature(request, () -> {
                     RollQuestion question = Request.parse("the question", () -> Wire.decode(RollQuestion.class, body));
-                    boolean isProved = question.signed().filter(it -> request.caller().hasProved(it.key())).isPresent();
- if (!isProved && !question.verify(
-                            backend.cluster(), backend.validator().self().validator())) {
+                    boolean isProved = question.signed()
+                            .filter(it -> request.caller().hasProved(it.key()))
+                            .isPresent();
+                    if (!isProved
+                            && !question.verify(
+                                    backend.cluster(),
+                                    backend.validator().self().validator())) {
                         throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator");
                     }
                     Asker asker = question.asker(0);
-                    Consumer<Optional<Rolls.Proof>> reply =
-                            proof -> request.on(question.mostEntries() > Limits.OWN_ENTRIES ? books : extracts, () -> {
-                                cancelNotice.run();
-                                then.accept(question, extract(request, question, proof));
-                            });
-                    backend.onCore(
-                            request,
+                    Consumer<Optional<Rolls.Proof>> reply = proof -> {
+                        if (proof.isEmpty()
+                                && (!backend.validator().self().active()
+                                        || !backend.validator()
+                                                .self()
+                                                .liveness()
+                                                .hasQuorum())) {
+                            request.incoming().markWithoutQuorum();
+                        }
+                        request.on(question.mostEntries() > Limits.OWN_ENTRIES ? books : extracts, () -> {
+                            cancelNotice.run();
+                            then.accept(question, extract(request, question, proof));
+                        });
+                    };
+                    request.on(
+                            backend.core(),
                             () -> Backend.change(
                                     () -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));
                 }));
     }
 
+    static Problem unsigned() {
+        return new Problem(Problem.Kind.NOT_READY, "no quorum has signed its roll");
+    }
+
     private static Extract extract(Request request, RollQuestion question, Optional<Rolls.Proof> proof) {
-        Extract extract = proof.orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "no quorum has signed its roll"))
-                .extract(question, 0);
+        Extract extract = proof.orElseThrow(RollRoutes::unsigned).extract(question, 0);
         if (extract.own().isPresent()) {
             request.onLoop(() ->
                     request.caller().proved(question.signed().orElseThrow().key()));

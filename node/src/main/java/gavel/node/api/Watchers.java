@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import gavel.core.host.Self;
+import gavel.core.message.RollMessage;
 import gavel.core.roll.Rolls;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.node.port.Caller;
@@ -11,6 +13,7 @@ import gavel.protocol.roll.RollQuestion;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class Watchers {
     private static final Duration SCAN = Duration.ofMillis(500);
+
+    /** From so long before a close until its settlement, scans are twice as far apart, and each pushes only a few changes. */
+    private static final Duration RUSH = Duration.ofMinutes(2);
+
+    private static final int CHANGES_IN_A_RUSH = 25;
 
     /** A key's oldest watch here ends when it has more. */
     private static final int MOST_FOR_A_KEY = 16;
@@ -52,11 +60,13 @@ final class Watchers {
 
         /** A busy account is served before it lacks more than an extract has, or it would have to ask a quorum. */
         boolean isDue(Seen now) {
-            boolean hasNews = prompt
-                    ? now.height() != pushed.height() || now.entries() != pushed.entries()
-                    : now.entries() - pushed.entries() >= Limits.OWN_ENTRIES / 4;
-            Duration quiet = (prompt ? Limits.PROMPT_PUSH : Limits.PUSH).minus(SCAN);
-            return hasNews || now.atNs() - pushed.atNs() >= quiet.toNanos();
+            return now.entries() - pushed.entries() >= Limits.OWN_ENTRIES / 4
+                    || now.atNs() - pushed.atNs()
+                            >= Limits.PUSH.minus(SCAN.multipliedBy(2)).toNanos();
+        }
+
+        boolean hasNews(Seen now) {
+            return prompt && (now.height() != pushed.height() || now.entries() != pushed.entries());
         }
     }
 
@@ -122,16 +132,33 @@ final class Watchers {
 
     /** On the core's thread. */
     private void planScan() {
-        backend.validator().self().host().afterAbout(SCAN, () -> {
+        Self self = backend.validator().self();
+        self.host().afterAbout(isRush() ? SCAN.multipliedBy(2) : SCAN, () -> {
             rolls.refresh();
             long height = backend.ledger().height();
-            if (!pushes.offer(this, 0, () -> scan(height))) {
+            int changes = isRush() ? CHANGES_IN_A_RUSH : RollMessage.MOST_ASKERS;
+            Runnable scan = self.liveness().hasQuorum() ? () -> scan(height, changes) : this::endPromptOnes;
+            if (!pushes.offer(this, 0, scan)) {
                 planScan();
             }
         });
     }
 
-    private void scan(long height) {
+    private boolean isRush() {
+        long soonNs = backend.validator().self().host().wallNs() + RUSH.toNanos();
+        return backend.ledger().unsettled().stream().anyMatch(it -> it.listing().closeNs() < soonNs);
+    }
+
+    /** A page is to show at once that there is no quorum, unless another validator has one. */
+    private void endPromptOnes() {
+        watchers.values().stream().filter(watcher -> watcher.prompt).forEach(watcher -> {
+            watcher.request.incoming().markWithoutQuorum();
+            watcher.request.fail(RollRoutes.unsigned());
+        });
+        backend.onCore(this::planScan);
+    }
+
+    private void scan(long height, int mostChanges) {
         if (watchers.isEmpty()) {
             scanning.set(false);
             return;
@@ -139,18 +166,30 @@ final class Watchers {
 
         long nowNs = System.nanoTime();
         List<Runnable> asks = new ArrayList<>();
+        List<Map.Entry<Watcher, Seen>> changed = new ArrayList<>();
         for (Watcher watcher : watchers.values()) {
             Seen seen = new Seen(nowNs, height, rolls.entriesOf(watcher.key));
             if (!watcher.underWay && watcher.isDue(seen)) {
-                watcher.underWay = true;
-                Asker asker = watcher.question.asker(++watcher.serial);
-                asks.add(() -> rolls.ask(Rolls.Kind.PUSH, asker, proof -> onProof(watcher, proof, seen)));
+                asks.add(ask(watcher, seen));
+            } else if (!watcher.underWay && watcher.hasNews(seen)) {
+                changed.add(Map.entry(watcher, seen));
             }
         }
+        changed.stream()
+                .sorted(Comparator.comparingLong(it -> it.getKey().pushed.atNs() - nowNs))
+                .limit(mostChanges)
+                .forEach(it -> asks.add(ask(it.getKey(), it.getValue())));
         backend.onCore(() -> {
             asks.forEach(Runnable::run);
             planScan();
         });
+    }
+
+    /** Returns what the core's thread must do. */
+    private Runnable ask(Watcher watcher, Seen seen) {
+        watcher.underWay = true;
+        Asker asker = watcher.question.asker(++watcher.serial);
+        return () -> rolls.ask(Rolls.Kind.PUSH, asker, proof -> onProof(watcher, proof, seen));
     }
 
     /** On the core's thread. Without a proof, the next scan tries again. */

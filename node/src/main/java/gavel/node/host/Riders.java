@@ -23,7 +23,9 @@ final class Riders {
 
     /** For the core's thread. */
     void send(List<Peer> to, Message message) {
-        if (message.rides() && core.thrift().isOn()) {
+        if (message.ridesNearAClose()
+                ? core.thrift().isTicking()
+                : message.rides() && core.thrift().isOn()) {
             waiting.add(new Rider(to, message));
             watchForABreak();
             return;
@@ -36,7 +38,7 @@ final class Riders {
     }
 
     private void watchForABreak() {
-        if (!core.thrift().isOn()) {
+        if (!core.thrift().isTicking()) {
             release();
         } else if (!alarmSet) {
             alarmSet = true;

@@ -30,6 +30,11 @@ public final class Thrift {
         return untilNs - System.nanoTime() > 0;
     }
 
+    /** Whether ticks follow each other without a break, near a close or not. For the core's thread. */
+    boolean isTicking() {
+        return tickedNs - steadySinceNs >= STEADY_AFTER_NS && System.nanoTime() - tickedNs < BREAK.toNanos();
+    }
+
     /** This process has sent a tick. For the core's thread. */
     void ticked(long nowNs) {
         if (nowNs - tickedNs > BREAK.toNanos()) {

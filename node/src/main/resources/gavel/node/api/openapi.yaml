@@ -192,7 +192,7 @@ paths:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
-          description: It has no `own` if the key may read no account. If no quorum signs within 2 s, the status is 503.
+          description: It has no `own` if the key may read no account. If no quorum signs within 3 s, the status is 503.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Extract"}}
             application/vnd.gavel.wire: {}
@@ -204,7 +204,7 @@ paths:
       parameters:
         - name: prompt
           in: query
-          description: With 1, an extract follows each change within a second, and one comes every 4 s. Otherwise one comes every 7 s.
+          description: An extract comes every 12 s. With 1, one also follows each change, as far as the validator has time.
           schema: {type: integer, minimum: 0, maximum: 1}
         - $ref: "#/components/parameters/edition"
       requestBody:

@@ -34,10 +34,7 @@ public final class Limits {
     public static final int LONGEST_WAIT_MS = 10_000;
 
     /** The longest time between two pushes to a watcher, unless the validator is short of time. */
-    public static final Duration PUSH = Duration.ofSeconds(7);
-
-    /** The same for one that also wants each change at once. */
-    public static final Duration PROMPT_PUSH = Duration.ofSeconds(4);
+    public static final Duration PUSH = Duration.ofSeconds(12);
 
     private Limits() {}
 }

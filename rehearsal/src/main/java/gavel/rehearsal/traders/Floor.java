@@ -28,7 +28,7 @@ final class Floor implements AutoCloseable {
 
         private Seat(TraderKind kind, String account) {
             this.kind = kind;
-            client = (kind.isCold() ? commands : programs).client();
+            client = kind.isCold() ? commands.client(1) : programs.client();
             links = client.links(client.cluster().shardOf(account));
         }
 
@@ -71,7 +71,7 @@ final class Floor implements AutoCloseable {
 
     /** The day's auction, as the trader finds it by its name. */
     AuctionInfo find(Trader trader) {
-        return trader.auctions().stream()
+        return trader.auctionsToBidIn().stream()
                 .filter(listed -> listed.name().equals(auction))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException(false, auction + " is not listed"));
