@@ -16,7 +16,7 @@ An amendment shares the deadline and the holding of [a withdrawal of lots](withd
 Two traps followed from it. "Back to 100 MW" looks like a repeat while the cut to 60 is still held, and validators hold no repeats, so an amendment that is in time is never one.
 And in 60, 80, 60 the first was taken to cover the third, and then overtook it. `CapacityTest` has both.
 
-With 0 MW on offer the margin came out at the reserve, above which every bid is filled whole. It is now the dearest bid, with nothing left for it.
+With 0 MW on offer the margin comes out at the reserve, and I feared that every dearer bid would be filled. No test failed when my guard was taken out again: a lot that sells nothing has no price, and fills no bid. So the clearing has no new rule.
 
 A postponement may be given the first file again, and would then oversell a lot that was cut. It keeps an amendment where the file has a figure that one replaced, and takes any other figure as the newer word.
 

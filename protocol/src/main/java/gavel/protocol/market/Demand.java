@@ -62,8 +62,7 @@ public record Demand(long[] pricesCents, long[] mws) {
         long priceCents = reserve.cents();
         long dearerMw = 0;
         for (int at = mws.length - 1; at >= 0 && pricesCents[at] >= reserve.cents(); at--) {
-            // With nothing on offer, the margin is the dearest bid, and nothing is left for it.
-            if (askedMw < Math.max(1, offeredMw)) {
+            if (askedMw < offeredMw) {
                 priceCents = pricesCents[at];
                 dearerMw = askedMw;
             }
