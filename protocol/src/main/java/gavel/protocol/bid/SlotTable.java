@@ -1,4 +1,5 @@
 package gavel.protocol.bid;
+import java.util.function.IntUnaryOperator;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.PagedRows.Overflow;
@@ -46,11 +47,20 @@ public final class SlotTable {
 
     /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
     public int add(Digest slot) {
-        return add(slot, hash(slot, salt));
+        return add(slot, _ -> size);
+    }
+
+    /** The same for a caller that does the numbering. {@code unused} is asked only about a new slot, with 0 for its index. */
+    public int add(Digest slot, IntUnaryOperator unused) {
+        return add(slot, hash(slot, salt), unused, 0);
     }
 
     /** The same for up to {@link Cells#AT_ONCE} slots, which costs far less than one by one. */
     public int[] addAll(Digest[] slots) {
+        return addAll(slots, _ -> size);
+    }
+
+    public int[] addAll(Digest[] slots, IntUnaryOperator unused) {
         int[] hashes = new int[slots.length];
         for (int i = 0; i < slots.length; i++) {
             hashes[i] = hash(slots[i], salt);
@@ -58,20 +68,21 @@ public final class SlotTable {
         int[] numbers = likely(hashes);
         for (int i = 0; i < slots.length; i++) {
             if (numbers[i] == ABSENT || !has(numbers[i], slots[i])) {
-                numbers[i] = add(slots[i], hashes[i]);
+                numbers[i] = add(slots[i], hashes[i], unused, i);
             }
         }
         return numbers;
     }
 
     /** Gives the slot a further number, which no search finds. */
-    public int addUnlisted(Digest slot) {
-        rows.growTo(size);
-        rows.set(size, 0, slot.w0());
-        rows.set(size, 1, slot.w1());
-        rows.set(size, 2, slot.w2());
-        rows.set(size, 3, slot.w3());
-        return size++;
+    public int addUnlisted(Digest slot, int number) {
+        size++;
+        rows.growTo(number);
+        rows.set(number, 0, slot.w0());
+        rows.set(number, 1, slot.w1());
+        rows.set(number, 2, slot.w2());
+        rows.set(number, 3, slot.w3());
+        return number;
     }
 
     /** See {@link Cells#prefetch}. It also fetches the rows of those that it has. */
@@ -105,13 +116,14 @@ public final class SlotTable {
         rows.set(number, SLOT_WORDS + column, value);
     }
 
-    private int add(Digest slot, int hash) {
+    private int add(Digest slot, int hash, IntUnaryOperator unused, int index) {
         int known = find(slot, hash);
         if (known != ABSENT) {
             return known;
         }
-        cells.add(hash, size);
-        return addUnlisted(slot);
+        int number = addUnlisted(slot, unused.applyAsInt(index));
+        cells.add(hash, number);
+        return number;
     }
 
     /** The first number with each hash. It brings their cells and their rows into the cache. */
