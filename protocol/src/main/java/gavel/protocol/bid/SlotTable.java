@@ -1,5 +1,4 @@
 package gavel.protocol.bid;
-import java.util.function.IntUnaryOperator;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.PagedRows.Overflow;
@@ -47,20 +46,11 @@ public final class SlotTable {
 
     /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
     public int add(Digest slot) {
-        return add(slot, _ -> size);
-    }
-
-    /** The same for a caller that does the numbering. {@code unused} is asked only about a new slot, with 0 for its index. */
-    public int add(Digest slot, IntUnaryOperator unused) {
-        return add(slot, hash(slot, salt), unused, 0);
+        return add(slot, hash(slot, salt));
     }
 
     /** The same for up to {@link Cells#AT_ONCE} slots, which costs far less than one by one. */
     public int[] addAll(Digest[] slots) {
-        return addAll(slots, _ -> size);
-    }
-
-    public int[] addAll(Digest[] slots, IntUnaryOperator unused) {
         int[] hashes = new int[slots.length];
         for (int i = 0; i < slots.length; i++) {
             hashes[i] = hash(slots[i], salt);
@@ -68,21 +58,20 @@ public final class SlotTable {
         int[] numbers = likely(hashes);
         for (int i = 0; i < slots.length; i++) {
             if (numbers[i] == ABSENT || !has(numbers[i], slots[i])) {
-                numbers[i] = add(slots[i], hashes[i], unused, i);
+                numbers[i] = add(slots[i], hashes[i]);
             }
         }
         return numbers;
     }
 
     /** Gives the slot a further number, which no search finds. */
-    public int addUnlisted(Digest slot, int number) {
-        size++;
-        rows.growTo(number);
-        rows.set(number, 0, slot.w0());
-        rows.set(number, 1, slot.w1());
-        rows.set(number, 2, slot.w2());
-        rows.set(number, 3, slot.w3());
-        return number;
+    public int addUnlisted(Digest slot) {
+        rows.growTo(size);
+        rows.set(size, 0, slot.w0());
+        rows.set(size, 1, slot.w1());
+        rows.set(size, 2, slot.w2());
+        rows.set(size, 3, slot.w3());
+        return size++;
     }
 
     /** See {@link Cells#prefetch}. It also fetches the rows of those that it has. */
@@ -116,14 +105,13 @@ public final class SlotTable {
         rows.set(number, SLOT_WORDS + column, value);
     }
 
-    private int add(Digest slot, int hash, IntUnaryOperator unused, int index) {
+    private int add(Digest slot, int hash) {
         int known = find(slot, hash);
         if (known != ABSENT) {
             return known;
         }
-        int number = addUnlisted(slot, unused.applyAsInt(index));
-        cells.add(hash, number);
-        return number;
+        cells.add(hash, size);
+        return addUnlisted(slot);
     }
 
     /** The first number with each hash. It brings their cells and their rows into the cache. */

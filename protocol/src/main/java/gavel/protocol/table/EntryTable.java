@@ -68,7 +68,6 @@ public final class EntryTable {
     private final SlotTable keys;
     private final SlotTable lines;
     private final SlotTable sets;
-    private final RowNumbers numbers = new RowNumbers();
     private final FiledBatches batches = new FiledBatches();
     private final PagedRows.Overflow overflow;
     private boolean isWhole;
@@ -116,10 +115,9 @@ public final class EntryTable {
             names[i] = lineName(itsKeys[i], itsSlots[i], entries, from + i);
         }
         int[] itsLines = lines.addAll(names);
-        int[] firsts = rows.addAll(itsSlots, i -> newRow(entries, from + i));
-        prefetchWhole(firsts);
+        int[] firsts = rows.addAll(itsSlots);
         for (int i = 0; i < names.length; i++) {
-            int row = has(firsts[i], FILED) ? rows.addUnlisted(itsSlots[i], newRow(entries, from + i)) : firsts[i];
+            int row = has(firsts[i], FILED) ? rows.addUnlisted(itsSlots[i]) : firsts[i];
             describe(row, itsKeys[i], itsLines[i], entries, from + i);
             place(row, firsts[i], batch, from + i, checked.wellSigned().get(from + i));
         }
@@ -128,7 +126,7 @@ public final class EntryTable {
     /** The row of a well-signed entry's slot, which it gets now if it has none. */
     public int addAhead(Digest slot, Entries entries, int index) {
         requireOpen();
-        int row = rows.add(slot, _ -> newRow(entries, index));
+        int row = rows.add(slot);
         if (!has(row, DESCRIBED)) {
             int key = addKey(entries.key(index));
             describe(row, key, lines.add(lineName(key, slot, entries, index)), entries, index);
@@ -352,12 +350,6 @@ public final class EntryTable {
         return batches.add(header);
     }
 
-    private int newRow(Entries entries, int index) {
-        int row = numbers.next(lot(entries, index));
-        details.growTo(row);
-        return row;
-    }
-
     private void describe(int row, int key, int line, Entries entries, int index) {
         long revision = entries.revision(index);
         long tag = entries.tag(index);
@@ -371,6 +363,7 @@ public final class EntryTable {
         rows.set(row, DEPOSIT, entries.depositCents(index));
         rows.set(row, KEY_LOT_AND_FLAGS, (long) key << Integer.SIZE | (long) lot << FLAG_BITS | flags);
         rows.set(row, SET_AND_PLACE, set == NONE ? 0 : (set + 1L) << Integer.SIZE | entries.memberIndex(index));
+        details.growTo(row);
         details.set(row, REVISION, revision);
         details.set(row, LINE_AND_TWIN, pair(line, NONE));
     }

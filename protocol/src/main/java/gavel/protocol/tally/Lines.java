@@ -61,7 +61,6 @@ public final class Lines implements LineRules.Table {
 
     /** Brings into the cache what adding these slots will read. */
     void prefetch(int[] coming) {
-        table.prefetchWhole(coming);
         int[] others = new int[coming.length];
         Arrays.setAll(others, at -> table.line(coming[at]));
         Arrays.setAll(others, at -> lasts.number(others[at] / 2, others[at] % 2));
