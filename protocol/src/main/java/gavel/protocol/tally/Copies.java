@@ -24,7 +24,8 @@ final class Copies {
     private static final int STAMP = 0;
     private static final int NUMBER = 1;
     private static final int LANE_AND_FIRST = 2;
-    private static final int WORDS = 3;
+    private static final int COUNT = 3;
+    private static final int WORDS = 4;
 
     /** A position, with its batch's stamp. */
     record Copy(long stampNs, long batchAndIndex, long laneAndPlace) {
@@ -53,6 +54,9 @@ final class Copies {
     /** By serial number. */
     private long[] batches = {};
 
+    /** Once the cut is whole, by serial number: how many entries rank before the batch. */
+    private int[] before = {};
+
     private final BitSet slots = new BitSet();
     private final BitSet verified = new BitSet();
 
@@ -77,6 +81,7 @@ final class Copies {
         batches[at + STAMP] = batch.stampNs();
         batches[at + NUMBER] = (long) header.number() << Integer.SIZE;
         batches[at + LANE_AND_FIRST] = (long) number(header.lane()) << Integer.SIZE | header.first();
+        batches[at + COUNT] = header.count();
         return isNew;
     }
 
@@ -101,13 +106,14 @@ final class Copies {
      * @param hasAccount by a key's number. The signature of any other key verifies nothing
      */
     void settle(IntPredicate hasAccount) {
+        rankBatches();
         movedTo = new int[laterRows.isEmpty() ? 0 : slots.length()];
         laterRows.stream().forEach(row -> {
             int slot = table.original(row);
             int best = row(slot);
             boolean bySignature =
                     table.isWellSigned(row) != table.isWellSigned(best) && hasAccount.test(table.key(row));
-            if (bySignature ? table.isWellSigned(row) : isBefore(at(row), at(best))) {
+            if (bySignature ? table.isWellSigned(row) : order(row) < order(best)) {
                 moved.set(slot);
                 movedTo[slot] = row;
             }
@@ -139,36 +145,30 @@ final class Copies {
         return new Rank(copy.stampNs, shard, lanes.get(copy.lane()), copy.batch(), copy.index());
     }
 
+    /** Once it is settled. */
     boolean ranksBefore(int slot, int other) {
-        return isBefore(get(slot), get(other));
+        return order(row(slot)) < order(row(other));
     }
 
     /** Puts a range of slots in rank order. */
     void sort(int[] some, int from, int to) {
-        int[] filed = Arrays.copyOfRange(some, from, to);
-        int[] order = new int[filed.length];
-        long[] stampsNs = new long[filed.length];
-        // Each comparison would otherwise wait for the memory in turn. So would one longer loop.
-        for (int done = 0; done < filed.length; done += Page.ROWS) {
-            int end = Math.min(filed.length, done + Page.ROWS);
-            table.prefetch(filed, done, end);
+        long[] ranked = new long[to - from];
+        int[] serials = new int[to - from];
+        for (int done = from; done < to; done += Page.ROWS) {
+            int end = Math.min(to, done + Page.ROWS);
+            table.prefetch(some, done, end);
             for (int at = done; at < end; at++) {
-                order[at] = table.batch(row(filed[at]));
-            }
-            for (int at = done; at < end; at++) {
-                stampsNs[at] = batches[order[at] * WORDS + STAMP];
-                order[at] = at;
+                serials[at - from] = table.batch(row(some[at]));
+                ranked[at - from] = (long) table.index(row(some[at])) << Integer.SIZE | some[at];
             }
         }
-        IntSort.sort(
-                order,
-                0,
-                order.length,
-                (one, other) -> stampsNs[one] != stampsNs[other]
-                        ? stampsNs[one] < stampsNs[other]
-                        : ranksBefore(filed[one], filed[other]));
-        for (int at = 0; at < order.length; at++) {
-            some[from + at] = filed[order[at]];
+        // In a loop of its own, so that the waits for memory overlap.
+        for (int at = 0; at < ranked.length; at++) {
+            ranked[at] += (long) before[serials[at]] << Integer.SIZE;
+        }
+        Arrays.sort(ranked);
+        for (int at = from; at < to; at++) {
+            some[at] = (int) ranked[at - from];
         }
     }
 
@@ -180,7 +180,7 @@ final class Copies {
         }
         long sum = 0;
         for (int start : starts) {
-            sum += batches[start] + batches[start + WORDS - 1];
+            sum += batches[start] + batches[start + LANE_AND_FIRST];
         }
         return sum;
     }
@@ -200,13 +200,35 @@ final class Copies {
         return new Copy(batches[at + STAMP], batches[at + NUMBER] + index, batches[at + LANE_AND_FIRST] + index);
     }
 
-    private boolean isBefore(Copy one, Copy other) {
-        if (one.stampNs != other.stampNs) {
-            return one.stampNs < other.stampNs;
+    /** The position's place among all, in rank order. */
+    private int order(int row) {
+        return before[table.batch(row)] + table.index(row);
+    }
+
+    private void rankBatches() {
+        int[] serials = IntStream.range(0, batches.length / WORDS)
+                .filter(serial -> batches[serial * WORDS + COUNT] > 0)
+                .toArray();
+        IntSort.sort(serials, 0, serials.length, (one, other) -> isBefore(one * WORDS, other * WORDS));
+        before = new int[batches.length / WORDS];
+        int entries = 0;
+        for (int serial : serials) {
+            before[serial] = entries;
+            entries += (int) batches[serial * WORDS + COUNT];
         }
-        return one.lane() != other.lane()
-                ? lanes.get(one.lane()).compareTo(lanes.get(other.lane())) < 0
-                : one.batchAndIndex < other.batchAndIndex;
+    }
+
+    /** Of the batches whose words begin there. */
+    private boolean isBefore(int one, int other) {
+        if (batches[one + STAMP] != batches[other + STAMP]) {
+            return batches[one + STAMP] < batches[other + STAMP];
+        }
+        int byLane = lane(one).compareTo(lane(other));
+        return byLane != 0 ? byLane < 0 : batches[one + NUMBER] < batches[other + NUMBER];
+    }
+
+    private LaneId lane(int at) {
+        return lanes.get((int) (batches[at + LANE_AND_FIRST] >>> Integer.SIZE));
     }
 
     private int number(LaneId lane) {

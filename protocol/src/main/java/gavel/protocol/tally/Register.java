@@ -240,7 +240,6 @@ public final class Register {
 
     public void sortByRank(int[] numbers) {
         table.prefetch(numbers, 0, numbers.length);
-        var _ = copies.prefetch(numbers);
         IntSort.sort(numbers, 0, numbers.length, this::ranksBefore);
     }
 

@@ -87,7 +87,8 @@ final class Sets {
                 .filter(set -> sets.number(set, TRIED_COMMIT) == NONE)
                 .forEach(set -> {
                     int commit = sets.number(set, LAST_COMMIT);
-                    if (commit != NONE && memberCount(set) >= table.placeInSet(commit)) {
+                    // Which of several commits is the earliest is known only at the close.
+                    if (commit != NONE && bySlot.number(commit, PREVIOUS) == NONE && memberCount(set) >= table.placeInSet(commit)) {
                         check(set);
                     }
                 });
@@ -103,8 +104,7 @@ final class Sets {
         for (int set = 0; set < table.setCount(); set++) {
             if (!hasAccount.test(table.keyOfSet(set))) {
                 setComplete(set, new int[0]);
-            } else if (sets.number(set, HAS_GROWN) != NONE || commits(set).count() > 1) {
-                // The cut's stamps can change which of several commits is the earliest.
+            } else if (sets.number(set, HAS_GROWN) != NONE) {
                 check(set);
             }
         }
