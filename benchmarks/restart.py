@@ -40,11 +40,15 @@ def play():
     faults = folder / "day" / "faults.csv"
     faults.write_text("".join(row for row in faults.open().readlines() if ",start," not in row))
     with day_log.open("w") as log:
-        day = subprocess.Popen(["./gavel", "rehearse", folder / "day", "--scratch", data, f"--jvm-flag={HEAP}"], stdout=log, stderr=log)
-    wait_for(day, lambda: close_time() and time.time() > close_time() + 2)
-    shutil.copytree(data, kept, ignore=shutil.ignore_patterns("*.sock", "*.socket"))
-    day.terminate()
-    day.wait()
+        day = subprocess.Popen(
+            ["./gavel", "rehearse", folder / "day", "--out", folder / "record", "--scratch", data, f"--jvm-flag={HEAP}"],
+            stdout=log, stderr=log)
+    try:
+        wait_for(day, lambda: close_time() and time.time() > close_time() + 2)
+        shutil.copytree(data, kept, ignore=shutil.ignore_patterns("socket"))
+    finally:
+        day.terminate()
+        day.wait()
 
 
 def cpu_by_thread(pid):

@@ -88,7 +88,9 @@ final class Sets {
                 .forEach(set -> {
                     int commit = sets.number(set, LAST_COMMIT);
                     // Which of several commits is the earliest is known only at the close.
-                    if (commit != NONE && bySlot.number(commit, PREVIOUS) == NONE && memberCount(set) >= table.placeInSet(commit)) {
+                    if (commit != NONE
+                            && bySlot.number(commit, PREVIOUS) == NONE
+                            && memberCount(set) >= table.placeInSet(commit)) {
                         check(set);
                     }
                 });
