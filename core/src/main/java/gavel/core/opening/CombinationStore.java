@@ -25,8 +25,12 @@ import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -34,12 +38,22 @@ import java.util.function.IntFunction;
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class CombinationStore {
     private static final int MAX_WANTED = 64;
+    private static final int MOST_IN_A_JOB = 16;
+
+    private record Pending(ChunkState state, int sender) {}
+
+    private record Offered(ChunkState state, int sender, Whole whole, IntFunction<Element> shareKeys) {}
+
+    private record Task() {}
 
     private final Parts parts;
     private final Self self;
     private final Inbox inbox;
     private final Consumer<ChunkState> review;
     private final Fetcher<ChunkId> fetcher;
+
+    /** The combinations stay in the inbox. One job runs at a time, and verifies together those that came while it waited. */
+    private final SequencedSet<Pending> pending = new LinkedHashSet<>();
 
     /** The chunks that were found so late that the others have had time to combine them. */
     private final Set<ChunkId> foundLate = new HashSet<>();
@@ -102,7 +116,8 @@ final class CombinationStore {
         }
         if (inbox.peek(sender, state.id, Whole.class).isPresent()) {
             chunk.begunElsewhere = true;
-            parts.jobs().add(Step.ACCEPT, sender, state.id, () -> accept(state, sender));
+            pending.add(new Pending(state, sender));
+            queue();
         }
     }
 
@@ -131,20 +146,48 @@ final class CombinationStore {
                         whole -> inbox.put(opener, whole), () -> self.send(opener, new Want(parts.auction(), id)));
     }
 
-    private Optional<Job<?>> accept(ChunkState state, int sender) {
-        Optional<Whole> offered = inbox.peek(sender, state.id, Whole.class);
-        if (state.isCombined()
-                || state.isAdvancing()
-                || offered.filter(whole -> isUsable(whole.combination())).isEmpty()) {
+    private void queue() {
+        if (!pending.isEmpty()) {
+            parts.jobs().add(Step.ACCEPT, self.validator(), new Task(), this::accept);
+        }
+    }
+
+    private Optional<Job<?>> accept() {
+        Map<ChunkState, Offered> taken = new LinkedHashMap<>();
+        while (!pending.isEmpty() && taken.size() < MOST_IN_A_JOB) {
+            Pending next = pending.removeFirst();
+            ChunkState state = next.state();
+            if (!state.isCombined() && !state.isAdvancing() && !taken.containsKey(state)) {
+                inbox.peek(next.sender(), state.id, Whole.class)
+                        .filter(whole -> isUsable(whole.combination()))
+                        .flatMap(_ -> inbox.take(next.sender(), state.id, Whole.class))
+                        .ifPresent(whole -> taken.put(
+                                state,
+                                new Offered(
+                                        state,
+                                        next.sender(),
+                                        whole,
+                                        parts.blinds().shareKeys(whole.form()))));
+            }
+        }
+        List<Offered> all = List.copyOf(taken.values());
+        if (all.isEmpty()) {
             return Optional.empty();
         }
-        Whole whole = inbox.take(sender, state.id, Whole.class).orElseThrow();
-        IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
-        return ChunkState.advancingJob(List.of(state), () -> verify(state.source, whole, shareKeys), verified -> {
-            verified.ifPresentOrElse(
-                    next -> keep(state, sender, whole, next),
-                    () -> parts.peers().caught(sender));
-            review.accept(state);
+        return ChunkState.advancingJob(List.copyOf(taken.keySet()), () -> verify(all), verified -> {
+            for (int i = 0; i < all.size(); i++) {
+                Offered offered = all.get(i);
+                verified.get(i)
+                        .ifPresentOrElse(
+                                openable -> keep(
+                                        offered.state(),
+                                        offered.sender(),
+                                        offered.whole(),
+                                        new Locked(offered.whole().combination(), openable)),
+                                () -> parts.peers().caught(offered.sender()));
+            }
+            taken.keySet().forEach(review);
+            queue();
         });
     }
 
@@ -155,16 +198,35 @@ final class CombinationStore {
                         .allMatch(member -> parts.blinds().admit(member, combination.form()));
     }
 
-    /** Where it brings its chunk, unless it is forged. */
-    private Optional<Stage> verify(Source source, Whole whole, IntFunction<Element> shareKeys) {
-        return openableIfProved(source, whole, shareKeys).map(openable -> new Locked(whole.combination(), openable));
+    /** Empty for those that are forged. Each is looked at alone only if some is. */
+    private List<Optional<Openable>> verify(List<Offered> all) {
+        boolean together = all.size() > 1 && areTestified(all);
+        return all.stream().map(offered -> openableIfProved(offered, together)).toList();
     }
 
-    private Optional<Openable> openableIfProved(Source source, Whole whole, IntFunction<Element> shareKeys) {
+    /** It passes over those that have no testimony. */
+    private boolean areTestified(List<Offered> all) {
+        return Testimony.provesAll(
+                self.cluster(),
+                parts.auction(),
+                self.shard(),
+                all.stream()
+                        .flatMap(one -> one
+                                .whole()
+                                .testimony()
+                                .map(word -> new Testimony.Case(one.whole().combination(), word, one.shareKeys()))
+                                .stream())
+                        .toList());
+    }
+
+    private Optional<Openable> openableIfProved(Offered offered, boolean isTestified) {
+        Whole whole = offered.whole();
+        Source source = offered.state().source;
+        IntFunction<Element> shareKeys = offered.shareKeys();
         Combination combination = whole.combination();
         if (whole.testimony().isPresent()) {
             return whole.testimony()
-                    .filter(word -> word.proves(self.cluster(), parts.auction(), self.shard(), combination, shareKeys))
+                    .filter(_ -> isTestified || areTestified(List.of(offered)))
                     .map(Testimony::openable)
                     .filter(openable -> openable.size() == combination.skips().rest(source.size()).length);
         }

@@ -42,11 +42,16 @@ class EvidenceTest {
         var elsewhere =
                 new Combination(right.chunk().next(), right.skipped(), right.form(), right.claim(), right.proofs());
 
-        assertThat(real.proves(DAY.cluster, DAY.id, 0, right, keys)).isTrue();
-        assertThat(moved.proves(DAY.cluster, DAY.id, 0, right, keys)).isFalse();
-        assertThat(real.proves(DAY.cluster, Digest.ZERO, 0, right, keys)).isFalse();
-        assertThat(real.proves(DAY.cluster, DAY.id, 1, right, keys)).isFalse();
-        assertThat(real.proves(DAY.cluster, DAY.id, 0, elsewhere, keys)).isFalse();
+        assertThat(proves(real, DAY.id, 0, right, keys)).isTrue();
+        assertThat(proves(moved, DAY.id, 0, right, keys)).isFalse();
+        assertThat(proves(real, Digest.ZERO, 0, right, keys)).isFalse();
+        assertThat(proves(real, DAY.id, 1, right, keys)).isFalse();
+        assertThat(proves(real, DAY.id, 0, elsewhere, keys)).isFalse();
+    }
+
+    private static boolean proves(
+            Testimony word, Digest auction, int shard, Combination combination, IntFunction<Element> keys) {
+        return Testimony.provesAll(DAY.cluster, auction, shard, List.of(new Testimony.Case(combination, word, keys)));
     }
 
     @Test

@@ -42,7 +42,7 @@ class LinkedOpeningTest {
         all.agenda.runFor(ofSeconds(3));
         assertThat(all.sent(Shared.class)).isNotEmpty();
         assertThat(ofTheChain(all)).isEmpty();
-        all.agenda.runFor(ofMillis(2_000));
+        all.agenda.runFor(ofSeconds(2));
         assertThat(ofTheChain(all)).hasSize(2 * DAY.cluster.quorum());
     }
 

@@ -7,8 +7,10 @@ import gavel.crypto.group.Scalar;
 import gavel.crypto.group.Weights;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -23,13 +25,10 @@ public final class Fold {
      * A fold without its ciphertexts, for one who takes others' word that it was folded right. No share can be made of
      * it, because its U could be anything.
      */
-    public record Sums(Digest id, Element u, Element v) {
-        /** As {@link Fold#provesCombination}, if these are the sums of a claim that names {@code claimedKey}. */
-        public boolean provesCombination(
-                ThresholdKey key, Element claimedKey, List<ShareProof> proofs, IntFunction<Element> shareKeys) {
-            return new Fold(key, claimedKey, this).provesCombination(proofs, shareKeys);
-        }
-    }
+    public record Sums(Digest id, Element u, Element v) {}
+
+    /** A claim that names this key and has these sums, with its quorum's proofs. */
+    public record Combined(Sums sums, Element claimedKey, List<ShareProof> proofs, IntFunction<Element> shareKeys) {}
 
     private final ThresholdKey key;
     private final Element claimedKey;
@@ -57,6 +56,27 @@ public final class Fold {
         v = sums.v();
     }
 
+    /** Whether {@link #provesCombination} holds for every one. Together they cost less than half. */
+    public static boolean provesAll(ThresholdKey key, List<Combined> all) {
+        Map<Element, Scalar> terms = new LinkedHashMap<>();
+        for (Combined one : all) {
+            List<Integer> validators =
+                    one.proofs().stream().map(ShareProof::validator).toList();
+            if (!Quorum.isQuorum(key, validators)) {
+                return false;
+            }
+            new Fold(key, one.claimedKey(), one.sums())
+                    .addTerms(
+                            terms,
+                            one.proofs(),
+                            one.shareKeys(),
+                            new Quorum(key, validators).coefficients(),
+                            one.claimedKey(),
+                            one.sums().v());
+        }
+        return cancel(terms);
+    }
+
     public Sums sums() {
         return new Sums(seed, u, v);
     }
@@ -68,7 +88,9 @@ public final class Fold {
 
     /** Whether {@code proof} gives the share of U that belongs to {@code shareKey}. It says nothing of the claim. */
     public boolean isShare(ShareProof proof, Element shareKey) {
-        return holds(List.of(proof), _ -> shareKey, List.of(Scalar.ONE), shareKey, proof.share());
+        Map<Element, Scalar> terms = new LinkedHashMap<>();
+        addTerms(terms, List.of(proof), _ -> shareKey, List.of(Scalar.ONE), shareKey, proof.share());
+        return cancel(terms);
     }
 
     /** Whether the claim is true, by the proof of the one validator whose share key it names. */
@@ -78,9 +100,7 @@ public final class Fold {
 
     /** Whether the claim is true, by the proofs of a quorum whose share keys, as given, combine to the claimed key. */
     public boolean provesCombination(List<ShareProof> proofs, IntFunction<Element> shareKeys) {
-        List<Integer> validators = proofs.stream().map(ShareProof::validator).toList();
-        return Quorum.isQuorum(key, validators)
-                && holds(proofs, shareKeys, new Quorum(key, validators).coefficients(), claimedKey, v);
+        return provesAll(key, List.of(new Combined(sums(), claimedKey, proofs, shareKeys)));
     }
 
     /**
@@ -102,39 +122,40 @@ public final class Fold {
     }
 
     /**
-     * Whether every proof holds, fG = a + eY and fU = b + eD, the keys Y combine to {@code totalKey} and the shares D to
-     * {@code total}. These equations are added up under secret weights, so that they cost one multi-scalar product.
+     * Adds terms that cancel if every proof holds, fG = a + eY and fU = b + eD, the keys Y combine to {@code totalKey} and the
+     * shares D to {@code total}. Each equation has a secret weight of its own, so that all cost one multi-scalar product.
      */
-    private boolean holds(
+    private void addTerms(
+            Map<Element, Scalar> terms,
             List<ShareProof> proofs,
             IntFunction<Element> shareKeys,
             List<Scalar> coefficients,
             Element totalKey,
             Element total) {
-        List<Scalar> weights = Weights.secret(2 * proofs.size() + 1);
+        BiConsumer<Element, Scalar> add = (element, scalar) -> terms.merge(element, scalar, Scalar::add);
+        List<Scalar> weights = Weights.secret(2 * proofs.size() + 2);
         Scalar ofKeys = weights.getLast();
-        List<Element> elements = new ArrayList<>();
-        List<Scalar> scalars = new ArrayList<>();
-        Scalar ofG = Scalar.ZERO;
-        Scalar ofU = Scalar.ZERO;
+        Scalar ofShares = weights.get(2 * proofs.size());
         for (int j = 0; j < proofs.size(); j++) {
             ShareProof proof = proofs.get(j);
             Element shareKey = shareKeys.apply(proof.validator());
             Scalar e = ShareProof.challenge(this, proof.validator(), shareKey, proof.share(), proof.a(), proof.b());
             Scalar first = weights.get(2 * j);
             Scalar second = weights.get(2 * j + 1);
-            elements.addAll(List.of(proof.a(), shareKey, proof.b(), proof.share()));
-            scalars.addAll(List.of(
-                    first,
-                    first.multiply(e).add(ofKeys.multiply(coefficients.get(j))),
-                    second,
-                    second.multiply(e).add(coefficients.get(j))));
-            ofG = ofG.subtract(first.multiply(proof.f()));
-            ofU = ofU.subtract(second.multiply(proof.f()));
+            add.accept(proof.a(), first);
+            add.accept(shareKey, first.multiply(e).add(ofKeys.multiply(coefficients.get(j))));
+            add.accept(Element.GENERATOR, first.multiply(proof.f()).negate());
+            add.accept(proof.b(), second);
+            add.accept(proof.share(), second.multiply(e).add(ofShares.multiply(coefficients.get(j))));
+            add.accept(u, second.multiply(proof.f()).negate());
         }
-        elements.addAll(List.of(Element.GENERATOR, u, totalKey));
-        scalars.addAll(List.of(ofG, ofU, ofKeys.negate()));
-        Points points = Group.standard().decode(elements);
-        return points.allValid() && points.weightedSum(scalars).element().equals(total);
+        add.accept(totalKey, ofKeys.negate());
+        add.accept(total, ofShares.negate());
+    }
+
+    private static boolean cancel(Map<Element, Scalar> terms) {
+        Points points = Group.standard().decode(List.copyOf(terms.keySet()));
+        return points.allValid()
+                && points.weightedSum(List.copyOf(terms.values())).identities().get(0);
     }
 }

@@ -182,6 +182,13 @@ class Tdh2Test {
                 .isFalse();
         assertThat(wrong.provesCombination(proofs(right, range(8, 21)), KEY::shareKey))
                 .isFalse();
+
+        Fold.Combined sound = new Fold.Combined(right.sums(), KEY.key(), proofs(right, range(8, 21)), KEY::shareKey);
+        Fold.Combined ofOthers = new Fold.Combined(right.sums(), KEY.key(), proofs(right, range(1, 14)), KEY::shareKey);
+        Fold.Combined unsound = new Fold.Combined(wrong.sums(), KEY.key(), proofs(wrong, range(8, 21)), KEY::shareKey);
+        assertThat(Fold.provesAll(KEY, List.of())).isTrue();
+        assertThat(Fold.provesAll(KEY, List.of(sound, ofOthers, sound))).isTrue();
+        assertThat(Fold.provesAll(KEY, List.of(sound, unsound, ofOthers))).isFalse();
     }
 
     @Test

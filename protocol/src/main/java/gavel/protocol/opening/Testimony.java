@@ -1,11 +1,11 @@
 package gavel.protocol.opening;
 
 import gavel.crypto.group.Element;
-import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Fold;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -26,15 +26,25 @@ public record Testimony(Openable openable, Fold.Sums sums, List<Endorsement> end
         return STATEMENT.hash(auction, shard, chunk, claim, openable, sums);
     }
 
-    /** Whether a quorum signed this for the combination's chunk and claim, and its proofs hold for these sums. */
-    public boolean proves(
-            Cluster cluster, Digest auction, int shard, Combination combination, IntFunction<Element> shareKeys) {
-        Claim claim = combination.claim();
-        Digest statement = statement(auction, shard, combination.chunk(), combination.digest(), openable, sums);
-        return claim.elements().size() == openable.count()
-                && Endorsement.sufficient(
-                                cluster, List.of(new Endorsement.Endorsed(statement, endorsements)), cluster.quorum())
-                        .get(0)
-                && sums.provesCombination(cluster.key(), claim.key(), combination.proofs(), shareKeys);
+    /** A combination, the testimony that came with it, and what its members prove their shares against. */
+    public record Case(Combination combination, Testimony testimony, IntFunction<Element> shareKeys) {}
+
+    /** Whether a quorum signed each testimony for its combination's chunk and claim, and the proofs hold for its sums. */
+    public static boolean provesAll(Cluster cluster, Digest auction, int shard, List<Case> cases) {
+        List<Endorsement.Endorsed> words = new ArrayList<>();
+        List<Fold.Combined> folds = new ArrayList<>();
+        for (Case one : cases) {
+            Combination combination = one.combination();
+            Testimony word = one.testimony();
+            if (combination.claim().elements().size() != word.openable.count()) {
+                return false;
+            }
+            words.add(new Endorsement.Endorsed(
+                    statement(auction, shard, combination.chunk(), combination.digest(), word.openable, word.sums),
+                    word.endorsements));
+            folds.add(new Fold.Combined(word.sums, combination.claim().key(), combination.proofs(), one.shareKeys()));
+        }
+        return Endorsement.sufficient(cluster, words, cluster.quorum()).cardinality() == cases.size()
+                && Fold.provesAll(cluster.key(), folds);
     }
 }
