@@ -28,6 +28,8 @@ A bid now costs 5 packets, and 7 with its standby. On those machines a tick take
 | | a stall of 50 to 250 ms every 400 | 0.5% lost, 5 ms of jitter | 7 vanish | entries in lanes for each bid, in those three |
 | --- | --- | --- | --- | --- |
 | no standby | 72, 144, 208 | 83, 150, 169 | 74, 155, 172 | 1.003, 1.000, 1.000 |
+| no standby, with waves | 86, 161, 190 | | | 1.002 |
+| a standby, with waves | 86, 113, 128 | | | 1.004 |
 | **it takes the bid if the owner lags** | 72, 92, 108 | 83, 104, 169 | 75, 128, 172 | 1.002, 1.027, 1.001 |
 | it always takes it after three ticks, and answers | 71, 89, 106 | 82, 100, 125 | 74, 121, 161 | 1.014, 1.035, 1.007 |
 
@@ -38,7 +40,7 @@ The standby that was kept does no arithmetic. It does not even hash the entries,
 
 - **Its refusal rides.** A declined standby is answered only with the connection's next packet. With no answer at all, a client could never say that a refused bid was not taken. It pings for the answer only when a refusal waits for it.
 - **A burst's standbys go after its first notice,** and only if that came within 100 ms. So they delay no entry, and never double the load on a slow line.
-- **Waves end 91 s before the close,** and not 10. They added 15 ms to the median, and a standby cannot tell an owner that waits for a wave from one that is well. Without them the machines were [32.5% busy against 30.0%](the-tail.md).
+- **Waves end 91 s before the close,** and not 10. They add 14 ms to the median, and 20 to the tail. An owner that waits for a wave still ticks, so the standby works either way.
 - **Under loss 2.7% of bids are in two lanes,** because an owner whose link to the standby is held up seems to lag.
 
 Not built: a standby that looks the entry up, and takes it if no lane has it. It would catch a lost request 13 ms sooner than the client's own timer, and would double the entries whenever queues are long.
@@ -74,6 +76,36 @@ At 18 µs a packet, an even share of the bids would take all of those two machin
 | **all four mended** | The backlog stays under 110 ms, and receipts take 90 to 220. In `ClientPolicyTest`, with less time to learn the names, the median reaches 400 for a second, and none is missed |
 
 At 25 µs the day still collapses, with or without standbys and outlooks. The healthy survivors' ports then fall behind too, so notices are late everywhere, and clients ping and dial. A client cannot tell that from dead connections.
+
+## On separate machines
+
+One calm standard day with 1% of late bids, on 21 four-core machines with only AVX2 and little stolen time. It had standbys and the first form of the outlook, and other changes beside them.
+None was missed, and the rush wait was 317 ms. 5.0.0 had 589 on an earlier day with such machines.
+
+| seconds before the close | 20 | 10 | 6 | 2 |
+| --- | --- | --- | --- | --- |
+| median and 99th percentile, ms | 94, 133 | 119, 176 | 146, 218 | 197, 307 |
+| the median validator's idle cores | 2.0 | 1.15 | 0.74 | 0.57 |
+
+So the tail is now 40 to 110 ms above the median, and **the median is what stands in the way.** It follows the idle cores. Share work takes half a core in those seconds, down to the sixth that `SpareCores` leaves, and the tunnel's threads
+then wait five times as long as they run. Stopping it would buy perhaps 50 ms, for over a second of the results.
+
+Packets did not fall: 48,000 segments a second at the peak, against 46,000. The standby takes what the outlook saves. So a client now sends none once receipts take 120 ms, where that run had 150.
+Mid-day, the end of waves and the standbys together took the core thread from 0.23 to 0.35 of a core, and the segments from 15,000 to 19,000.
+
+## The storm of handshakes
+
+The real day on the same machines collapsed, with 234,090 bids missed. Once the wait passed 600 ms, each validator got 1,000 connections a second, and stayed full for 40 s after the close. While it waited for its awards,
+a desk dialled 100 times, and a program 30. Each of six callers had a rule of its own for looking elsewhere, and each rule was sound for one client with a dead validator.
+
+So the limit is beneath them all, in `DialBudget`. A sign of a slow cluster is something that works and is late: an outlook of over 400 ms, a late pong or handshake, or a request that is overdue on a connection that answers.
+Three handshakes that nobody answers count too. Dead validators alone give no sign, and a quick receipt clears them all, so a liar cannot keep a client from dialling.
+
+| considered | why not |
+| --- | --- |
+| a cap on unanswered handshakes alone | it must allow eight, for seven dead validators. 40,000 clients' first eight are 15 s of every validator's time |
+| failing a dial at once when there is no turn | a reader would run through all validators in a moment, and fail. It waits up to 5 s, as for a slow network |
+| the budget at all times, for every client | the exchange's orders must reach every validator just then, and a slow line gives the same signs |
 
 ## Connections and lost packets
 

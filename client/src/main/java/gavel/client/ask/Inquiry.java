@@ -53,6 +53,9 @@ public final class Inquiry<T> {
     /** From then on each poll in vain adds another, so that an honest validator has one well within 30 s of the close. */
     private static final Duration RESULT_IS_LATE = Duration.ofSeconds(12);
 
+    /** A crowd's polls take the opening's processors, so in a slow cluster that begins as late as it can. */
+    private static final Duration LATER_IF_SLOW = Duration.ofSeconds(6);
+
     /** What a refusal claims. */
     private record Refusal(int status, String detail) {
         ClusterException explain() {
@@ -273,7 +276,8 @@ public final class Inquiry<T> {
         } else if (hopeless) {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
         } else {
-            timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
+            Duration patience = links.routes().isSlow() ? PATIENCE.multipliedBy(4) : PATIENCE;
+            timer = links.loop().after((polling ? POLL.plus(patience) : patience).toNanos(), () -> {
                 round.overdue = round.flying.size() - round.inHand.size();
                 widenIfLate();
                 advance();
@@ -282,7 +286,7 @@ public final class Inquiry<T> {
     }
 
     private void widenIfLate() {
-        if (links.wallNs() >= lateFromNs) {
+        if (links.wallNs() - (links.routes().isSlow() ? LATER_IF_SLOW.toNanos() : 0) >= lateFromNs) {
             atOnce = Math.min(
                     atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
         }
@@ -322,7 +326,10 @@ public final class Inquiry<T> {
         var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
             boolean othersMayBeSilent =
                     asked.overdue < client.cluster().size() - client.cluster().quorum();
-            if (asked.unnoticed.remove(validator) && asked.equals(round) && othersMayBeSilent) {
+            if (asked.unnoticed.remove(validator)
+                    && asked.equals(round)
+                    && othersMayBeSilent
+                    && !links.routes().isSlow()) {
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
                 backoff.ifPresent(Backoff::onFailure);
                 advance();

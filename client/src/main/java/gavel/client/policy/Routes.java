@@ -28,7 +28,7 @@ public final class Routes {
     private static final int BUSY_MS = 65;
 
     /** Validators whose receipts take longer have no time for standbys. */
-    private static final int STRAINED_MS = 150;
+    private static final int STRAINED_MS = 120;
 
     private static final int MOST_BURST_LISTENERS = 64;
 
