@@ -17,11 +17,11 @@ trap '[[ -z ${desk:-} ]] || kill $desk; gavel cluster down >/dev/null; rm -r "$w
 {
   gavel cluster up --validators 4
   gavel prepare
-  for account in warm program command desk; do
+  for account in warm program command desk single; do
     gavel account create $account >key.csv
     gavel exchange enrol key.csv
   done
-  printf '%s\n' account,amount {warm,program,command,desk},1000000000 >funds.csv
+  printf '%s\n' account,amount {warm,program,command,desk,single},1000000000 >funds.csv
   gavel exchange credit funds.csv --reference funds
   printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "desk,$((rows * (from_python + 12)))" "command,$((rows * 4))" >allowances.csv
   gavel exchange allow allowances.csv
@@ -38,13 +38,18 @@ from_program() {
 from_command_line() {
   awk -v rows="$rows" -v seed=$RANDOM 'BEGIN { srand(seed); print "lot,amount,quantity,reference"
     for (i = 0; i < rows; i++) printf "lot-%d,%.2f,%d,r%d\n", i % 2000, rand() * 100, 1 + rand() * 50, i }' >book.csv
+  timed bid set book.csv --account "$1" --auction day
+}
+
+timed() {
   local start=$(date +%s%3N)
-  GAVEL_JAVA_OPTS=${COMMAND_OPTS:-} gavel bid set book.csv --account "$1" --auction day >/dev/null
+  GAVEL_JAVA_OPTS=${COMMAND_OPTS:-} gavel "$@" >/dev/null
   echo $(($(date +%s%3N) - start))
 }
 
 # Validators that have run all day are not cold.
 from_program warm 10000 3 >/dev/null
+echo "cold bid place, ms:" $(for lot in lot-{1..10}; do timed bid place $lot 10 --quantity 1 --account single --auction day; done)
 echo "program, ms a book: $(from_program program "$rows" "$books")"
 echo "command line, ms a book:" $(for _ in 1 2 3; do from_command_line command; done)
 echo "command line after the program's books, ms: $(from_command_line program)"

@@ -94,13 +94,11 @@ public final class Gavel {
 
     static int run(String... args) {
         if (args.length > 0 && TALKATIVE.contains(args[0])) {
-            // These load while the command line is parsed, and not one after another.
-            Thread.ofPlatform().daemon().start(Network::preload);
-            Thread.ofPlatform().daemon().start(Json::mapper);
+            Preload.forAnyCommand();
         }
         Jvm.loadVectorApi();
         if (args.length > 0 && args[0].equals("bid")) {
-            Thread.ofPlatform().daemon().start(Gavel::preloadArithmetic);
+            Preload.forBids();
         }
         // CSV and JSON are UTF-8 whatever the locale.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
@@ -143,16 +141,6 @@ public final class Gavel {
                 .filter(command -> args.length > at
                         && command.getAnnotation(Command.class).name().equals(args[at]))
                 .findFirst();
-    }
-
-    /** Builds the tables that signing and checking need, with a key that is thrown away. */
-    private static void preloadArithmetic() {
-        SigningKey key = SigningKey.generate(new SecureRandom());
-        SignatureBatch batch = new SignatureBatch();
-        Signature signature = key.sign(Digest.ZERO);
-        batch.add(key.verifyingKey(), Digest.ZERO, signature);
-        batch.add(key.verifyingKey(), Digest.ZERO, signature);
-        batch.verify();
     }
 
     private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parse) {

@@ -38,6 +38,7 @@ final class PrepareCommand extends Action {
                     List.of("replace", "--file", args[2]),
                     List.of("withdraw", "--file", args[2]),
                     List.of("set", args[2]),
+                    List.of("put", args[3], "1200"),
                     List.of("list"));
             int worst = 0;
             for (List<String> words : commands) {

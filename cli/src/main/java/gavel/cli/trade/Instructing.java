@@ -31,12 +31,12 @@ abstract class Instructing extends TraderAction {
     private final Moment typed = Launch.moment(System.getProperty("gavel.launched", ""));
 
     /** The command runs again after a handover, and a pipe can be read only once. */
-    private @Nullable Request read;
+    private volatile @Nullable Request read;
 
     /** Reads the command's words, and its file if it has one. */
     abstract Request request(Trader trader);
 
-    /** Starts what the request will wait for, and returns at once. */
+    /** Starts what the request will wait for, while its file is still being read. */
     abstract void getReady(Bids bids);
 
     abstract Exit give(Client client, Trader trader, Bids bids, Request request);
@@ -58,6 +58,7 @@ abstract class Instructing extends TraderAction {
         // A large file takes about as long to read as the cluster does.
         CompletableFuture<Bids> found =
                 CompletableFuture.supplyAsync(() -> find(client, trader), Thread::startVirtualThread);
+        trader.preload();
         Request request = read == null ? request(trader) : read;
         read = request;
         Iterator<CompletableFuture<Bids>> first = List.of(found).iterator();
@@ -75,7 +76,9 @@ abstract class Instructing extends TraderAction {
     private Bids find(Client client, Trader trader) {
         try {
             Bids meant = trader.bids(which.meant(client, trader));
-            getReady(meant);
+            if (read == null) {
+                getReady(meant);
+            }
             return meant;
         } catch (ClusterException e) {
             throw e.isRefusal() ? e : new NotSent(e);

@@ -64,4 +64,8 @@ public final class ClientStandIns {
 
     @Replaces(Trader.class)
     public static void warmUp(Trader trader) {}
+
+    /** Only a process's first call draws random numbers, so a history would not repeat. */
+    @Replaces(Trader.class)
+    public static void preload(Trader trader) {}
 }

@@ -35,16 +35,15 @@ record Sealing(
         Cluster cluster, Digest auction, int shard, List<SigningKey> keys, Function<List<Prepared>, Entries> signer) {
     private static final Domain TWO_KEYS = new Domain("reader-of-two-keys");
     private static final int TOGETHER = 64;
-    private static final int PRACTICE_RUNS = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Seals bids that nobody sees, under a key that nobody has. A new JVM seals its first ones many times more slowly. */
-    static void practise(Cluster cluster) {
+    static void practise(Cluster cluster, int bids) {
         Sealer.Bidder nobody = new Sealer.Bidder(SigningKey.generate(RANDOM), 0);
         List<Sealer.Value> values = Collections.nCopies(
-                TOGETHER,
+                Math.min(bids, TOGETHER),
                 Sealer.Value.bid(nobody, 0, Line.FIRST, Revision.at(0), Entries.NO_MARK, Money.ZERO, Money.ZERO));
-        for (int i = 0; i < PRACTICE_RUNS; i++) {
+        for (int left = bids; left > 0; left -= TOGETHER) {
             var _ = new Sealer(cluster, Digest.ZERO).seal(values, RANDOM);
         }
     }

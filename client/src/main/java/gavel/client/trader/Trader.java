@@ -38,6 +38,8 @@ import java.util.stream.Collectors;
  * trouble with the cluster throws {@link ClusterException}.
  */
 public final class Trader {
+    private static final int PRACTICE_BIDS = 1_024;
+    private static final AtomicBoolean LOADED = new AtomicBoolean();
     private static final AtomicBoolean WARMED = new AtomicBoolean();
 
     final Client client;
@@ -212,7 +214,16 @@ public final class Trader {
     /** Has the JVM compile the sealing of bids, on another thread. It is optional, and shortens the first call with many. */
     public void warmUp() {
         if (!WARMED.getAndSet(true)) {
-            Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster()));
+            Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster(), PRACTICE_BIDS));
+        }
+    }
+
+    /** For a process that is about to give its one instruction: it reads the folder and loads the sealing, while validators are asked. */
+    public void preload() {
+        // Whatever fails here fails again for the instruction, which reports it.
+        var _ = CompletableFuture.runAsync(this::unfinished, Thread::startVirtualThread);
+        if (!LOADED.getAndSet(true)) {
+            var _ = CompletableFuture.runAsync(() -> Sealing.practise(client.cluster(), 1), Thread::startVirtualThread);
         }
     }
 
