@@ -34,7 +34,8 @@ final class Preload {
     static void forBids() {
         start(() -> {
             arithmetic();
-            List.of(RollQuestion.class, Extract.class, Fact.Batch.class, Answers.class).forEach(Wire::prepare);
+            List.of(RollQuestion.class, Extract.class, Fact.Batch.class, Answers.class)
+                    .forEach(Wire::prepare);
         });
     }
 

@@ -52,7 +52,7 @@ final class Unsealed {
      * @param byLine whether it depends only on its own lines, unless it sweeps a lot
      */
     boolean isApartFrom(Planner.Planned planned, boolean byLine) {
-        Predicate<Draft> meets = draft -> byLine && !draft.scope().equals(Scope.SWEEP)
+        Predicate<Draft> meets = draft -> (byLine && !draft.scope().equals(Scope.SWEEP))
                 ? lines.contains(draft.id()) || lots.getOrDefault(draft.id().lot(), false)
                 : lots.containsKey(draft.id().lot());
         return drafts.isEmpty()
