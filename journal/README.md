@@ -17,6 +17,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [A faster, simpler opening](faster-opening.md) | idle cores work ahead, and one rule decides who takes over a chunk |
 | [Share work in spare time](spare-time.md) | what a bid costs, why niceness does not protect receipts, and balancing the end |
 | [From the close to the result](time-to-results.md) | the critical path, and cheaper links and witnesses |
+| [The close](the-close.md) | later shares, one proof for a late bid, an account's own awards, and why a second is out of reach |
 | [Key links](key-links.md) | a bid carries an earlier one's key, so that few need shares |
 | [Leaks in the opening](leaks-in-the-opening.md) | which of them no design can close, and what closing the others would take |
 | [Proving a blind](proved-blinds.md) | the log takes a blind only with a cut-and-choose proof |

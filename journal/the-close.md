@@ -1,1 +1,85 @@
 # The close
+
+The aim was results 1 s after the close on 21 four-core machines 20 ms apart, 1.5 s with seven gone, and every trader's verified awards 1 s later.
+The results miss those times. The close is bound by arithmetic, and most of that cannot be done earlier.
+
+## What the close costs
+
+A head is a bid that nothing links to, so that it needs shares. Each account's last bid is one, and 45,000 of a standard day's come in its last 5 s.
+
+| µs of one core | AVX2 | AVX-512 |
+| --- | --- | --- |
+| check a head's ciphertext | 13 | 7 |
+| make its share, at 14 validators of 21 | 15 | 7 to 9 |
+| fold it | 5 | 2.6 |
+| combine it, at one validator | 38 | 19 |
+| take its key, at one validator | 15 | 8.6 |
+| check a key that another took | 6 | 3.6 |
+
+These are the best of repeated passes over chunks of 1,024 on a shared machine. The field kernel takes about 10 cycles for a product, which is what its instructions allow.
+On separate machines with AVX2, the close took 10.5 core-seconds a validator, about half of it for shares that were still owed. Only 0.3 to 0.55 of a core had been spare before the close, and 0.2 to 0.5 was idle after it.
+So a second needs about three times the cores, or less than one head for each account.
+
+## Shares nearer to the close
+
+A share is wasted if a later bid links to its head, so chunks wait. The old rule had them wait for 80% of the time until 5 s before the close. A chunk now waits for that or for 30% of the time until 1 s before it, whichever is longer.
+A validator begins on the chunks that it will be asked for, an opener tries at most two quorums for a chunk while the auction closes, and share work goes on when validators are gone.
+
+The rule was chosen by replaying the standard day's arrivals against a queue, with each chunk's fixed cost counted as 60 heads. Each cell has the shares made and those left at the close, in thousands.
+
+| capacity for shares | 0.5 | 1 | 1.5 | 3 |
+| --- | --- | --- | --- | --- |
+| the old rule | 175, 43.0 | 184, 34.7 | 185, 32.0 | 185, 31.0 |
+| 70% of the time until 2 s before | 121, 52.4 | 129, 37.8 | 139, 27.9 | 168, 17.1 |
+| chosen | 134, 45.0 | 151, 31.8 | 160, 25.7 | 170, 17.4 |
+
+The second row was tried first. It is worse than the old rule on machines with less than a core to spare, and the chosen one is still slightly worse on the fullest.
+
+## Cheaper checks
+
+- Each opener keeps one quorum, so its chunks have the same blinds, and their keys are checked together under short weights: 7.5 µs a head became 6.0 with AVX2. The quorums are spread with a stride. Neighbours on a circle piled up on the same validators when some were gone.
+- Combinations that wait are verified in one product and one batch of signatures: 584 µs a chunk became 283, for eight at once with AVX2. Each is verified alone only if the batch fails.
+- Releases are combined first, and verified one by one only if the blind is wrong.
+- `Chain` follows the links of several sets in the lanes of a vector. `benchmarks/LinkSpeed.java` shows no gain on the standard day, where a validator takes about 440 ms either way and 190 of it is hashing. A day of large books has not been measured.
+
+`CloseSpeed` on a quiet machine with AVX2 gave these times to results in three runs each. The later commit also has the [flat table](one-table.md), and lacks the batched combinations.
+
+| ms | 574fb95d | 5df6d31c |
+| --- | --- | --- |
+| calm | 2,387, 2,133, 2,000 | 2,395, 1,932, 1,893 |
+| seven gone | 3,951, 3,295, 3,325 | 3,165, 2,474, 2,606 |
+
+## Seconding
+
+The result waited for the 14th fastest validator. Now one that has 11 validators' signatures on the same roots signs them too, since at least four of those are honest even with seven liars.
+It rebuilds the statement from the roots, so it cannot be led to sign anything else. Settlement still waits for 14 that have worked the result out.
+
+## One proof for a late bid
+
+A late bid used to need seven validators' word, so its client dialled most of the cluster just as the opening began. One validator now gives [a proof](../docs/wire-format.md) that the cut lacks the bid.
+On separate machines, connections accepted after the close fell from 417 a second to 8 at each validator, and segments from 30,000 to 9,000. The TypeScript client does not ask for the proof.
+
+## An account's awards
+
+Validators sign the root of a tree of winners beside the result, and `Trader.awards` takes [its own leaf](../docs/results.md#an-accounts-awards) in one held request.
+The tree is kept only in memory, and is not built above 2.5 million rows of divisible lots. The client then reads the whole result, as before.
+
+With seven validators on one machine, every trader of a small real day had its awards 0.46 s after the result. With two validators silent it took 8.2 s, because a held request cannot be told from a lost one.
+A validator now says at once that it holds the request, and a client that has not heard so in 400 ms asks another. That has not been measured. It does not move on while the whole cluster is slow, and it backs off after four failures, because on a cluster that had fallen behind the wait for awards was itself a storm of dials.
+
+## The warm-up
+
+It ran three validators with a quorum of two, which has no witnesses, so key checks first ran at the real close. It now runs four, stops one, and has books, megawatts, credit limits, late bids, false links and readers of awards.
+In flight recordings of seven validators, deoptimisations in the 1.5 s after the close fell from 72 to 11, and classes loaded from 53 to 3. The warm-up took 63 s instead of 43 on a busy machine.
+On separate machines the compiler still used 0.17 to 0.47 of a core after the close.
+
+## Counted, and not built
+
+| idea | why not |
+| --- | --- |
+| release on a certificate of holding, without the log | It saves trips, which count for nothing while every core is busy, and it reorders blinds and settlement. |
+| lay bids out by account, so that links are read in order | It saves about 0.12 core-seconds. |
+| wait for vouchers until the cut | It saves about 0.09 core-seconds. |
+| predict which heads will stay heads | It saves about a tenth of the shares. |
+| a limit on bids without links | Timely bids would miss, as [before](full-heaps.md). `SwampedOpeningTest` still fails. |
+| spare a chunk the second round after a late bar | A barred bid must never open. The round costs about 7 µs for each head that it covers: one core-second on a standard day, and ten without links. `LateBarTest` still fails. |
