@@ -31,7 +31,7 @@ class LayersTest {
                     "message < host < fetch < lane < repair < receipt < book < room < intake < bidding < close < tally < opening"
                             + " < log < roll recovery < refill < .",
             "sheet", ".",
-            "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader",
+            "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader < iec",
             "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < .",
             "rehearsal", "files < record < workload < lies < check < load cluster traders < years < .",
             "sim", "world < cast check < .",

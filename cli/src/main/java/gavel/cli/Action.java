@@ -30,7 +30,7 @@ public abstract class Action implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    private final Map<Map.Entry<Sheet.Layout<?>, Path>, CompletableFuture<List<?>>> read = new HashMap<>();
+    private final Map<Path, byte[]> read = new HashMap<>();
 
     private final List<AutoCloseable> opened = new ArrayList<>();
 
@@ -88,12 +88,13 @@ public abstract class Action implements Callable<Integer> {
         spec.commandLine().getErr().println(line);
     }
 
-    /** It reads a file once, even a bad one, since a command runs again after a handover, and the file may be a pipe. */
-    @SuppressWarnings("unchecked") // The layout is part of the key.
+    /** It reads a file once, since a command runs again after a handover, and the file may be a pipe. */
+    protected final byte[] content(Path file) {
+        return read.computeIfAbsent(file, Sheet::content);
+    }
+
     protected final <T> List<T> rows(Sheet.Layout<T> layout, Path file) {
-        return (List<T>) Futures.join(read.computeIfAbsent(
-                Map.entry(layout, file),
-                _ -> CompletableFuture.supplyAsync(() -> layout.read(file).rows(), Runnable::run)));
+        return layout.read(file.toString(), content(file)).rows();
     }
 
     /** A progress bar, which shows only on a terminal. */

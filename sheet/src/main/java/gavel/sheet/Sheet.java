@@ -1,5 +1,7 @@
 package gavel.sheet;
 
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
 import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +28,9 @@ public record Sheet<T>(List<T> rows) {
     public static final int MAX_ROWS = 200_000;
 
     private static final int SIGNATURE_BYTES = 8;
+    private static final int XML_START_BYTES = 512;
+    private static final Pattern XML_START =
+            Pattern.compile("[\\xEF\\xBB\\xBF\\xFE\\xFF\\s]*<([?!]|[\\w:]+(\\s+xmlns|_MarketDocument))");
 
     /**
      * What a kind of file has in it. The first required column says what each row is about.
@@ -55,14 +60,7 @@ public record Sheet<T>(List<T> rows) {
 
         /** Throws an IllegalArgumentException, which is {@link Mistakes} if rows are at fault. */
         public Sheet<T> read(Path file) {
-            if (Presence.isFolder(file)) {
-                throw new IllegalArgumentException(file + " is a folder");
-            }
-            try (InputStream in = Files.newInputStream(file)) {
-                return read(file.toString(), in.readNBytes(MAX_BYTES + 1));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            return read(file.toString(), content(file));
         }
 
         /** The same for a file in memory. {@code source} names it in errors. */
@@ -97,10 +95,35 @@ public record Sheet<T>(List<T> rows) {
         }
     }
 
-    private static List<Grid> grids(byte[] file) throws IOException {
-        byte[] signature = Arrays.copyOf(file, SIGNATURE_BYTES);
+    /** A file's bytes, or as many as show that it is too large. */
+    public static byte[] content(Path file) {
+        if (Presence.isFolder(file)) {
+            throw new IllegalArgumentException(file + " is a folder");
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            return in.readNBytes(MAX_BYTES + 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static void checkSize(byte[] file) {
         if (file.length > MAX_BYTES) {
             throw new IllegalArgumentException("it is larger than " + (MAX_BYTES >> 20) + " MiB");
+        }
+    }
+
+    /** Whether it begins as XML does, in UTF-8 or UTF-16. */
+    public static boolean isXml(byte[] file) {
+        String start = new String(file, 0, Math.min(file.length, XML_START_BYTES), StandardCharsets.ISO_8859_1);
+        return XML_START.matcher(start.replace("\0", "")).lookingAt();
+    }
+
+    private static List<Grid> grids(byte[] file) throws IOException {
+        byte[] signature = Arrays.copyOf(file, SIGNATURE_BYTES);
+        checkSize(file);
+        if (isXml(file)) {
+            throw new IllegalArgumentException("it is XML, and only CSV or xlsx will do here");
         }
         if (file.length == 0) {
             throw new IllegalArgumentException("it is empty");

@@ -1,5 +1,7 @@
 package gavel.cli.exchange;
 
+import gavel.client.iec.CapacityDocument;
+import gavel.sheet.Sheet;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -44,9 +46,17 @@ final class AuctionOrders {
                 paramLabel = "FILE",
                 description = {
                     "CSV or xlsx, with columns lot and reserve, and optionally deposit, lowest and highest.",
-                    "A lot with a quantity is sold by the MW. It may have minutes, delivery_start, border and eic."
+                    "A lot with a quantity is sold by the MW. It may have minutes, delivery_start, border and eic.",
+                    "Or an IEC 62325-451-3 document of offered capacity."
                 })
         private Path file;
+
+        @Option(
+                names = "--terms",
+                paramLabel = "FILE",
+                description =
+                        "For a document: CSV or xlsx, with columns border and reserve, and optionally deposit, lowest and highest.")
+        private Optional<Path> terms = Optional.empty();
 
         @Option(names = "--name", required = true, paramLabel = "NAME", description = "The auction's name.")
         private String name;
@@ -123,7 +133,7 @@ final class AuctionOrders {
 
         @Override
         final Exit give(Client client) {
-            List<Imports.Offered> rows = rows(Imports.LOTS, file);
+            List<Imports.Offered> rows = offered();
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
             close = closeAt.toString();
@@ -178,6 +188,20 @@ final class AuctionOrders {
             Words.market(listing, Capacity.AS_LISTED).ifPresent(this::note);
             nameValidatorsWithoutIt(client);
             return Exit.OK;
+        }
+
+        private List<Imports.Offered> offered() {
+            if (Sheet.isXml(content(file))) {
+                return CapacityDocument.lots(
+                        file.toString(),
+                        content(file),
+                        name,
+                        terms.map(path -> rows(CapacityDocument.TERMS, path)).orElse(List.of()));
+            }
+            if (terms.isPresent()) {
+                throw new IllegalArgumentException("--terms is only for a document, and " + file + " has its own columns");
+            }
+            return rows(Imports.LOTS, file);
         }
 
         private static List<Listing.Lot> terms(List<Imports.Offered> lots) {

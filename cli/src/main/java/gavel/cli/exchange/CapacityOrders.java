@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import java.util.function.Function;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -56,10 +57,10 @@ final class CapacityOrders {
 
         @Override
         Exit give(Client client) {
-            List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
+            Function<String, List<Imports.NewOffer>> rows = newOffers(file);
             Digest id = onlyListing(client, auction);
             Listing listing = Futures.await(client.reader().listing(id));
-            List<Capacity.Level> levels = levels(listing, rows);
+            List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));
             boolean inTime = changed(decided(
                     client.cluster(),
                     client.exchange(key()).amend(id, levels),
@@ -102,10 +103,10 @@ final class CapacityOrders {
 
         @Override
         protected Exit run(Client client) {
-            List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
+            Function<String, List<Imports.NewOffer>> rows = newOffers(file);
             Digest id = settled(client);
             Listing listing = Futures.await(client.reader().listing(id));
-            List<Capacity.Level> levels = levels(listing, rows);
+            List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));
             Optional<Instruction.Curtail> order = new Curtailing(client, key(), id)
                     .to(levels)
                     .filter(cut -> logged(() -> client.exchange(key()).order(cut)));

@@ -1,5 +1,10 @@
 package gavel.cli.exchange;
 
+import gavel.client.iec.CapacityDocument;
+import java.util.function.Function;
+import gavel.client.exchange.Imports;
+import java.util.List;
+import gavel.sheet.Sheet;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -36,6 +41,17 @@ abstract class ExchangeAction extends ClusterAction {
 
     final Path besideKey(String name) {
         return keyFile.resolveSibling(name);
+    }
+
+    /** Reads a table at once, and a document of capacity once it is given the auction's name. */
+    final Function<String, List<Imports.NewOffer>> newOffers(Path file) {
+        if (Sheet.isXml(content(file))) {
+            return auction -> CapacityDocument.lots(file.toString(), content(file), auction, List.of()).stream()
+                    .map(it -> new Imports.NewOffer(it.lot().name(), it.lot().offeredMw()))
+                    .toList();
+        }
+        List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
+        return _ -> rows;
     }
 
     /** Gives one order, and prints {@code done}, or {@code repeated} if it changed nothing. */

@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
             Ready.class,
             Books.Settlement.class,
             RowsCommand.class,
+            DocumentsCommand.class,
             ExchangeCommand.CreateKey.class,
             KeyOrders.Keys.class,
             KeyOrders.Grant.class,

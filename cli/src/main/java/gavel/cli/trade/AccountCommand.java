@@ -1,5 +1,9 @@
 package gavel.cli.trade;
 
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
+import gavel.client.iec.Parties;
+import gavel.client.iec.ResultDocuments;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
@@ -44,7 +48,8 @@ import picocli.CommandLine.Parameters;
             AccountCommand.Create.class,
             AccountCommand.Show.class,
             AccountCommand.Winnings.class,
-            AccountCommand.NewKey.class
+            AccountCommand.NewKey.class,
+            AccountCommand.Eic.class
         })
 public final class AccountCommand {
     record PublicKey(String account, VerifyingKey key, Path folder) {
@@ -107,6 +112,31 @@ public final class AccountCommand {
             PublicKey made = new PublicKey(folder);
             print(made, out -> out.println(made.asRow()));
             note("Ask the exchange to change to that key, and back up %s again.".formatted(made.folder()));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "eic",
+            description = "Keep the Energy Identification Codes by which documents name the account and the exchange.",
+            footer = "  gavel account eic 11XHYDRO-------X --exchange 11XVELTGRID----X --account hydro")
+    static final class Eic extends Action {
+        @Parameters(paramLabel = "EIC", description = "The trader's code.")
+        private String trader;
+
+        @Option(names = "--exchange", required = true, paramLabel = "EIC", description = "The exchange's code.")
+        private String exchange;
+
+        @Mixin
+        private TraderAction.FolderOption option;
+
+        @Override
+        protected Exit run() {
+            Parties parties = new Parties(trader, exchange);
+            AccountFolder folder = option.open();
+            parties.keepIn(folder);
+            print(parties, out -> out.printf("account,eic%n%s,%s%n", folder.name(), trader));
+            note("Send the exchange that row.");
             return Exit.OK;
         }
     }
@@ -184,10 +214,26 @@ public final class AccountCommand {
         @Mixin
         private TableOptions table;
 
+        @Option(
+                names = "--document",
+                paramLabel = "FILE",
+                description = "Also write them as an IEC 62325-451-3 allocation result.")
+        private @Nullable Path document;
+
         @Override
         protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.closed(client);
             List<Award> won = trader.awards(auction);
+            if (document != null) {
+                Parties parties = Parties.of(trader.folder());
+                FileFormat.checkReplaceable(document, "document");
+                DurableFiles.writeSecret(
+                        document,
+                        new ResultDocuments(auction.id(), trader.bids(auction).listing(), parties.exchange())
+                                .allocation(trader.name(), parties.trader(), won)
+                                .iterator());
+                note("Wrote the allocation result to " + document + ". It shows the MW won, before any curtailment.");
+            }
             String owed = Words.sum(won.stream().map(Award::charge));
             boolean curtailed = won.stream().anyMatch(award -> award.curtailed().isPresent());
             Report<Award> report = report(trader.bids(auction).listing(), curtailed);

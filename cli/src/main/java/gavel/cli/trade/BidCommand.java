@@ -1,5 +1,7 @@
 package gavel.cli.trade;
 
+import gavel.client.iec.BidDocument;
+import gavel.sheet.Sheet;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
@@ -51,7 +53,7 @@ public final class BidCommand {
     @Command(
             name = "preview",
             description =
-                    "Print a CSV or xlsx file of bids as it is understood. It needs no cluster, and sends nothing.",
+                    "Print a CSV or xlsx file of bids, or a bid document, as it is understood. It needs no cluster, and sends nothing.",
             footer = "  gavel bid preview bids.xlsx --csv")
     static final class Preview extends Action {
         @Parameters(paramLabel = "FILE", description = COLUMNS)
@@ -62,7 +64,9 @@ public final class BidCommand {
 
         @Override
         protected Exit run() {
-            List<Wish> wishes = rows(Wish.FILE, file);
+            List<Wish> wishes = Sheet.isXml(content(file))
+                    ? BidDocument.read(file.toString(), content(file)).wishes()
+                    : rows(Wish.FILE, file);
             Report<Wish> report = new Report<Wish>().column("lot", Wish::lot).column("amount", Wish::amount);
             long askedMw =
                     wishes.stream().mapToLong(wish -> wish.quantity().orElse(0)).sum();

@@ -106,14 +106,6 @@ abstract class Placing extends Sending {
         }
     }
 
-    abstract static class FromFile extends Placing {
-        @Parameters(paramLabel = "FILE", description = BidCommand.COLUMNS)
-        Path file;
-
-        @Mixin
-        TableOptions table;
-    }
-
     @Command(
             name = "send",
             description = "Place every bid in a CSV or xlsx file. If any row has a mistake, none is sent.",
@@ -122,11 +114,11 @@ abstract class Placing extends Sending {
         @Override
         Request request(Trader trader) {
             trader.warmUp();
-            return new Request.Place(rows(Wish.FILE, file));
+            return new Request.Place(wishes(trader, Wish.FILE));
         }
 
         @Override
-        void report(Client client, Outcome outcome) {
+        void print(Outcome outcome) {
             printAll(outcome, table, BidRow::tally);
         }
     }
@@ -149,11 +141,11 @@ abstract class Placing extends Sending {
 
         @Override
         Request request(Trader trader) {
-            return new Request.Book(rows(Wish.BOOK, file));
+            return new Request.Book(wishes(trader, Wish.BOOK));
         }
 
         @Override
-        void report(Client client, Outcome outcome) {
+        void print(Outcome outcome) {
             Booked booked = new Booked(
                     BidRow.of(outcome.bids()),
                     count(outcome, Plan.Action.PLACE),

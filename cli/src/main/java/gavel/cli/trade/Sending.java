@@ -33,6 +33,9 @@ abstract class Sending extends Instructing {
 
     abstract Consent consent();
 
+    /** The last chance to refuse, once the auction is known. */
+    void beforeSending(Bids bids, Request request) {}
+
     /** Prints the result. It throws if that is a failure for this command alone. */
     abstract void report(Client client, Outcome outcome);
 
@@ -43,6 +46,7 @@ abstract class Sending extends Instructing {
 
     @Override
     final Exit give(Client client, Trader trader, Bids bids, Request request) {
+        beforeSending(bids, request);
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
             outcome = bids.send(request, consent(), bar);

@@ -22,7 +22,7 @@ public final class Imports {
     public static final Sheet.Layout<Instruction.Enrolment> ACCOUNTS = new Sheet.Layout<>(
             List.of("account", "key"),
             List.of("deposit"),
-            List.of("free", "funds", "held", "charged", "waiting_payouts", "paid_out", "suspended"),
+            List.of("free", "funds", "held", "charged", "waiting_payouts", "paid_out", "suspended", "eic"),
             row -> new Instruction.Enrolment(
                     row.name("account"),
                     row.text("key", Imports::key).orElseThrow(() -> Row.empty("key")),

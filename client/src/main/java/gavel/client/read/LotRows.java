@@ -80,7 +80,8 @@ public record LotRows(int position, Listing.Lot lot, LotResult result, List<Reve
                 .orElse(Map.of());
     }
 
-    private Map<String, Integer> wonMw() {
+    /** What each winner of a divisible lot has won. */
+    public Map<String, Integer> wonMw() {
         return rows.stream()
                 .filter(row -> row.status() == Status.WON)
                 .collect(Collectors.toMap(

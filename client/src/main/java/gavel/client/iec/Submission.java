@@ -1,0 +1,143 @@
+package gavel.client.iec;
+
+import gavel.client.trader.AccountFolder;
+import java.util.stream.Collectors;
+import gavel.protocol.file.DurableFiles;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import gavel.protocol.Listing;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import gavel.client.trader.Wish;
+import gavel.client.trader.Outcome;
+import java.util.UUID;
+
+/**
+ * One bid document on its way from a folder to the cluster, and the acknowledgement that answers it. Call {@link #read} and {@link
+ * #begin}, send the bids, and end with {@link #answer} or, if any of that threw, {@link #abandon}. While it is not known whether the
+ * bids count, there is no acknowledgement.
+ */
+public final class Submission {
+    private static final String ACCEPTED = "A01";
+    private static final String REJECTED = "A02";
+    private static final String PARTLY_REJECTED = "A03";
+    private static final String FURTHERMORE = "A95";
+    private static final String OTHER_ERROR = "999";
+    private static final int MAX_TITLE = 150;
+
+    private final AccountFolder folder;
+    private final Parties parties;
+    private final String source;
+    private final Path acknowledgement;
+    private Optional<BidDocument.Id> id = Optional.empty();
+    private @Nullable BidDocument document;
+    private @Nullable Revisions revisions;
+    private boolean isRepeat;
+    private boolean isAnswered;
+
+    /** @param acknowledgement the file to write */
+    public Submission(AccountFolder folder, String source, Path acknowledgement) {
+        this.folder = folder;
+        this.parties = Parties.of(folder);
+        this.source = source;
+        this.acknowledgement = acknowledgement;
+    }
+
+    public List<Wish> read(byte[] file) {
+        document = BidDocument.read(source, file, named -> id = Optional.of(named));
+        document.requireBetween(parties);
+        revisions = new Revisions(folder, document);
+        isRepeat = revisions.isRepeat();
+        return document.wishes();
+    }
+
+    /** @param isBook whether the bids are to be set as a whole book */
+    public void begin(Listing listing, boolean isBook) {
+        BidDocument read = Objects.requireNonNull(document);
+        read.requireFor(listing);
+        if (!isBook && read.wishes().isEmpty()) {
+            throw read.refusal("it has no bids. To withdraw all of yours, use 'gavel bid set'");
+        }
+        Objects.requireNonNull(revisions).claim(isBook);
+        try {
+            if (!isRepeat) {
+                Files.deleteIfExists(acknowledgement);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns whether it wrote an acknowledgement. */
+    public boolean answer(Outcome outcome) {
+        isAnswered = true;
+        List<Outcome.Row> amiss =
+                outcome.rows().stream().filter(Outcome.Row::isAmiss).toList();
+        if (outcome.conclusion() == Outcome.Conclusion.UNCONFIRMED || (isRepeat && !amiss.isEmpty())) {
+            return false;
+        }
+        Markup xml = heading();
+        amiss.stream()
+                .filter(row -> !row.step().reference().isEmpty())
+                .collect(Collectors.groupingBy(row -> row.step().reference(), TreeMap::new, Collectors.toList()))
+                .forEach((series, rows) -> {
+                    xml.open("Rejected_TimeSeries").add("mRID", Markup.fitted(series, Markup.MAX_ID));
+                    rows.forEach(row -> xml.reason(OTHER_ERROR, row.step().lot() + ": " + why(row)));
+                    xml.close();
+                });
+        if (amiss.isEmpty()) {
+            xml.reason(
+                    ACCEPTED,
+                    "The validators' receipts are verified, in the auction with the id "
+                            + outcome.auction().id()
+                            + outcome.commit().map(slot -> ". The book's slot is " + slot).orElse(""));
+        } else {
+            xml.reason(amiss.size() == outcome.rows().size() ? REJECTED : PARTLY_REJECTED, why(amiss.getFirst()));
+        }
+        outcome.caveats().alerts().forEach(alert -> xml.reason(FURTHERMORE, alert));
+        write(xml);
+        return true;
+    }
+
+    /**
+     * For when nothing was sent. A repeat is not rejected, since the bids of its first sending may stand.
+     *
+     * @param refusal empty if trying again may work
+     * @return whether it wrote an acknowledgement
+     */
+    public boolean abandon(Optional<String> refusal) {
+        if (isAnswered || isRepeat) {
+            return false;
+        }
+        if (revisions != null) {
+            revisions.release();
+        }
+        refusal.ifPresent(why -> write(heading().reason(REJECTED, why)));
+        return refusal.isPresent();
+    }
+
+    private static String why(Outcome.Row row) {
+        return row.why().or(() -> row.step().whyLeftOut()).orElse("it does not stand");
+    }
+
+    private Markup heading() {
+        return new Markup("Acknowledgement_MarketDocument", "451-1:acknowledgementdocument:8:1")
+                .add("mRID", UUID.randomUUID().toString().replace("-", ""))
+                .created(Instant.now())
+                .party("sender", parties.exchange(), Parties.ALLOCATOR)
+                .party("receiver", parties.trader(), Parties.CAPACITY_TRADER)
+                .add("received_MarketDocument.mRID", id.map(BidDocument.Id::name))
+                .add("received_MarketDocument.revisionNumber", id.map(BidDocument.Id::revision))
+                .add("received_MarketDocument.title", Markup.fitted(source, MAX_TITLE));
+    }
+
+    private void write(Markup xml) {
+        DurableFiles.writeSecret(acknowledgement, xml.close().take());
+    }
+}
