@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import gavel.client.Futures;
 import gavel.protocol.file.Json;
 import gavel.sheet.Sheet;
 import java.io.Console;
@@ -11,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;

@@ -1,13 +1,15 @@
 package gavel.cli;
 
-import java.time.Duration;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** An auction from its document of capacity to its documents of results. */
 class DocumentCommandsTest extends Market {
     private static final String START = "2099-03-01T23:00Z";
@@ -48,12 +50,14 @@ class DocumentCommandsTest extends Market {
                 .as("its bids stand, so a late repeat is not rejected")
                 .containsExactly("2", "A01");
         assertThat(run("bid set %s", bids(3, "1 70 7")).exit()).isEqualTo(Exit.FAILED.code());
-        assertThat(values("bids.ack", "received_MarketDocument.revisionNumber|code")).containsExactly("3", "A02");
+        assertThat(values("bids.ack", "received_MarketDocument.revisionNumber|code"))
+                .containsExactly("3", "A02");
 
         ok("account winnings --document %s", folder.resolve("own.xml"));
         assertThat(values("own", "[^>]*bid_TimeSeries.mRID|quantity|amount_Price.amount|secondaryQuantity"))
                 .containsExactly("base", "70", "5.00", "70", "30", "2.00", "40", "peak", "30", "5.00", "50");
-        assertThat(refused("exchange documents --eic %s --out %s", Papers.EXCHANGE, folder)).contains("none for: papers");
+        assertThat(refused("exchange documents --eic %s --out %s", Papers.EXCHANGE, folder))
+                .contains("none for: papers");
         ok("exchange documents --eic %s --parties %s --out %s", Papers.EXCHANGE, register, folder);
         assertThat(values("total-allocation", "[^> ]*biddingParty[^> ]*|quantity|amount_Price.amount"))
                 .containsExactly(Papers.TRADER, "100", "5.00", "30", "2.00");
@@ -61,7 +65,8 @@ class DocumentCommandsTest extends Market {
                 .as("the hour between has no award")
                 .containsExactly(START, START, "2099-03-02T01:00Z");
         assertThat(values("own", "marketAgreement.mRID"))
-                .containsOnly(values("total-allocation", "contract_MarketAgreement.mRID").getFirst());
+                .containsOnly(values("total-allocation", "contract_MarketAgreement.mRID")
+                        .getFirst());
         assertThat(values("prices", "quantity|price.amount")).containsExactly("100", "5.00", "0", "30", "2.00");
     }
 

@@ -1,19 +1,20 @@
 package gavel.cli;
 
-import gavel.client.iec.BidDocument;
-import gavel.client.iec.CapacityDocument;
-import java.io.IOException;
-import gavel.client.exchange.Imports;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.time.OffsetDateTime;
-import org.junit.jupiter.params.ParameterizedTest;
-import gavel.protocol.market.Product;
-import gavel.sheet.Sheet;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.client.exchange.Imports;
+import gavel.client.iec.BidDocument;
+import gavel.client.iec.CapacityDocument;
+import gavel.protocol.market.Product;
+import gavel.sheet.Sheet;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What capacity and bid documents come to, and which are refused. */
@@ -23,7 +24,10 @@ class DocumentReadingTest {
     private static final String LOT = "10YNORTH-------1_10YSOUTH-------2_20990301T";
     private static final String CAPACITY = Papers.capacity(START, END, "A03", "PT15M", "1 100", "3 0");
     private static final String BIDS = Papers.bids(
-            1, START, END, Papers.series("base", "day", Papers.period(START, END, "PT15M", "3 7.0 1.500", "1 10 5", "2 0")));
+            1,
+            START,
+            END,
+            Papers.series("base", "day", Papers.period(START, END, "PT15M", "3 7.0 1.500", "1 10 5", "2 0")));
 
     @ParameterizedTest
     @CsvSource({
@@ -49,11 +53,16 @@ class DocumentReadingTest {
     void aPointHoldsUntilTheNextAndABordersTermsComeBeforeThoseOfAllOthers() {
         byte[] terms = bytes("border,reserve,deposit\n*,1,\n" + Papers.BORDER + ",2.50,300\n");
         assertThat(CapacityDocument.lots(
-                        "doc", bytes(CAPACITY), "day", CapacityDocument.TERMS.read("terms", terms).rows()))
+                        "doc",
+                        bytes(CAPACITY),
+                        "day",
+                        CapacityDocument.TERMS.read("terms", terms).rows()))
                 .map(it -> it.lot().name() + " " + it.lot().offeredMw() + " " + it.reserve() + " "
                         + it.lot().deposit().orElseThrow())
                 .containsExactly(
-                        LOT + "2300Z_15 100 2.50 300.00", LOT + "2315Z_15 100 2.50 300.00", LOT + "2330Z_15 0 2.50 300.00");
+                        LOT + "2300Z_15 100 2.50 300.00",
+                        LOT + "2315Z_15 100 2.50 300.00",
+                        LOT + "2330Z_15 0 2.50 300.00");
     }
 
     @ParameterizedTest

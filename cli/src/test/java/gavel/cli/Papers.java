@@ -2,6 +2,7 @@ package gavel.cli;
 
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** Documents as a grid operator or a back office would write them. */
 final class Papers {
     static final String TRADER = "11XHYDRO-------X";
@@ -21,7 +22,8 @@ final class Papers {
                 <TimeSeries><mRID>1</mRID><auction.type>A02</auction.type><businessType>A31</businessType>%s
                 <quantity_Measure_Unit.name>MAW</quantity_Measure_Unit.name><curveType>%s</curveType>
                 %s</TimeSeries></Publication_MarketDocument>
-                """.formatted(interval("period.timeInterval", start, end), AREAS, curve, period(start, end, step, points));
+                """.formatted(
+                        interval("period.timeInterval", start, end), AREAS, curve, period(start, end, step, points));
     }
 
     static String bids(int revision, String start, String end, String... series) {

@@ -86,6 +86,7 @@ class StaleAnswersTest {
                 folder.resolve("cluster"), 4, 3, UnaryOperator.identity(), SocketWatcher.NONE, (_, it) -> lets(it));
         network = new Network(cluster.folder().cluster());
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,10,500\nsouth,10,500\n");
+        Files.writeString(folder.resolve("offers.csv"), "lot,offered_mw\nnorth,10\n");
         Files.writeString(folder.resolve("bids.csv"), "lot,amount\nnorth,100\n");
     }
 
@@ -122,6 +123,7 @@ class StaleAnswersTest {
                 "bid send @bids.csv",
                 "bid set @bids.csv",
                 "bid again",
+                "bid put north 100",
                 "bid replace north 110",
                 "bid withdraw north",
                 "exchange enrol @account.csv",
@@ -137,10 +139,23 @@ class StaleAnswersTest {
                 "exchange ready",
                 "exchange settlement",
                 "exchange rows --csv",
+                "exchange keys",
+                "exchange amend other @offers.csv",
+                "exchange curtail other @offers.csv",
+                "exchange documents --eic 11XVELTGRID----X --out @papers",
                 "exchange suspend NAME",
                 "audit export NAME --out @export --key " + cluster.folder().exchangeKeyFile());
         List<String> onlyOrdering = List.of(
-                "exchange allow", "exchange credit", "exchange readmit", "exchange hand-over", "exchange recall");
+                "exchange allow",
+                "exchange credit",
+                "exchange readmit",
+                "exchange hand-over",
+                "exchange recall",
+                "exchange grant-key",
+                "exchange revoke-key",
+                "exchange set-root",
+                "exchange two-signatures",
+                "exchange send");
 
         // The servers have tests below, and the other two report only what is proved.
         List<String> covered = new ArrayList<>(List.of("desk", "board", "rehearse readers", "audit handover"));

@@ -52,8 +52,8 @@ class LotsFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            quantity       | 0                              | is not from 1 to 1000000 MW
-            quantity       | 18446744073709551617           | is not from 1 to 1000000 MW
+            quantity       | 1000001                        | is not from 0 to 1000000 MW
+            quantity       | 18446744073709551617           | is not from 0 to 1000000 MW
             quantity       | -5                             | is not a whole number of MW
             quantity       | 12.5                           | is not a whole number of MW
             quantity       | 5 kW                           | is not a whole number of MW

@@ -130,7 +130,7 @@ final class AccountOrders {
         protected Exit run(Client client) {
             List<Instruction.Transfer> transfers = transfers();
             if (draft.isGiven()) {
-                return draft(draft, client.orders().draft(new Instruction.PayOut(reference, transfers)));
+                return draft(client, draft, client.orders().draft(new Instruction.PayOut(reference, transfers)));
             }
             String what = describe(transfers);
             Exchange exchange = client.exchange(key());

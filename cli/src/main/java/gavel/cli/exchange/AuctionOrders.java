@@ -1,7 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.client.iec.CapacityDocument;
-import gavel.sheet.Sheet;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -11,6 +9,7 @@ import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.clock.Times;
 import gavel.client.exchange.Imports;
+import gavel.client.iec.CapacityDocument;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -20,6 +19,7 @@ import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Ties;
+import gavel.sheet.Sheet;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -199,7 +199,8 @@ final class AuctionOrders {
                         terms.map(path -> rows(CapacityDocument.TERMS, path)).orElse(List.of()));
             }
             if (terms.isPresent()) {
-                throw new IllegalArgumentException("--terms is only for a document, and " + file + " has its own columns");
+                throw new IllegalArgumentException(
+                        "--terms is only for a document, and " + file + " has its own columns");
             }
             return rows(Imports.LOTS, file);
         }

@@ -262,6 +262,7 @@ final class BarOrders {
                             "an auction may be open when the draft is sent, so give --planned or --revoke");
                 }
                 return draft(
+                        client,
                         draft,
                         client.orders()
                                 .draft(

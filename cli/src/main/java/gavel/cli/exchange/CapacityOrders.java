@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import java.util.function.Function;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

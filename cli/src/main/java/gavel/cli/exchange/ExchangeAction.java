@@ -1,23 +1,24 @@
 package gavel.cli.exchange;
 
-import gavel.client.iec.CapacityDocument;
-import java.util.function.Function;
-import gavel.client.exchange.Imports;
-import java.util.List;
-import gavel.sheet.Sheet;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Futures;
+import gavel.client.exchange.Imports;
+import gavel.client.iec.CapacityDocument;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.file.KeyFile;
 import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
+import gavel.sheet.Sheet;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
@@ -62,11 +63,13 @@ abstract class ExchangeAction extends ClusterAction {
     /** The same, unless it is only to be drafted. */
     final Exit order(Client client, DraftOption draft, Instruction instruction, String done, String repeated) {
         return draft.isGiven()
-                ? draft(draft, client.orders().draft(instruction))
+                ? draft(client, draft, client.orders().draft(instruction))
                 : order(client, instruction, done, repeated);
     }
 
-    final Exit draft(DraftOption option, CompletableFuture<Draft> drafted) {
+    final Exit draft(Client client, DraftOption option, CompletableFuture<Draft> drafted) {
+        // A draft names its cluster, and one that has handed over would refuse it after all had signed.
+        requireCurrent(Futures.await(client.reader().despite(new Doubt()).successor()));
         Path file = option.write(Futures.await(drafted));
         return report(
                 false,

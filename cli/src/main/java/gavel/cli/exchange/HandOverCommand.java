@@ -49,7 +49,7 @@ final class HandOverCommand extends ExchangeAction {
             Handover handover =
                     new Handover(old, key(), network.client(), nextKeyFile == null ? key() : KeyFile.read(nextKeyFile));
             if (draft.isGiven()) {
-                return draft(draft, handover.draft());
+                return draft(old, draft, handover.draft());
             }
             Outcome outcome = handover.run().get(PATIENCE_S, TimeUnit.SECONDS);
             if (outcome instanceof Outcome.Refused refused) {

@@ -133,7 +133,7 @@ final class KeyOrders {
                 if (grant(client).isEmpty()) {
                     throw new IllegalArgumentException(name + ": " + Refusal.UNKNOWN_KEY.explanation());
                 }
-                return draft(draft, client.orders().draft(new Instruction.RevokeKey(name)));
+                return draft(client, draft, client.orders().draft(new Instruction.RevokeKey(name)));
             }
             Outcome outcome = decided(
                     client.cluster(),
@@ -186,7 +186,7 @@ final class KeyOrders {
             if (!draft.isGiven()) {
                 throw new IllegalArgumentException("give --draft FILE, since the new keys must sign too");
             }
-            return draft(draft, client.orders().draft(new Instruction.SetRoot(root)));
+            return draft(client, draft, client.orders().draft(new Instruction.SetRoot(root)));
         }
     }
 

@@ -1,9 +1,5 @@
 package gavel.cli.trade;
 
-import gavel.protocol.file.DurableFiles;
-import gavel.protocol.file.FileFormat;
-import gavel.client.iec.Parties;
-import gavel.client.iec.ResultDocuments;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
@@ -12,6 +8,8 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
+import gavel.client.iec.Parties;
+import gavel.client.iec.ResultDocuments;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Award;
 import gavel.client.trader.Caveats;
@@ -24,6 +22,8 @@ import gavel.protocol.Names;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.KeyFile;
 import gavel.protocol.market.Curtailment;
 import gavel.protocol.market.Product;

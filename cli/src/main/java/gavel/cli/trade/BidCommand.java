@@ -1,13 +1,12 @@
 package gavel.cli.trade;
 
-import gavel.client.iec.BidDocument;
-import gavel.sheet.Sheet;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
+import gavel.client.iec.BidDocument;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Statement;
@@ -18,6 +17,7 @@ import gavel.protocol.bid.Line;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.lane.Rank;
 import gavel.sheet.Report;
+import gavel.sheet.Sheet;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;

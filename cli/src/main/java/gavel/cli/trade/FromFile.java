@@ -1,30 +1,30 @@
 package gavel.cli.trade;
 
-import gavel.client.trader.Bids;
-import gavel.client.Client;
-import gavel.protocol.file.DurableFiles;
 import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
-import gavel.protocol.file.FileFormat;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import gavel.protocol.file.Presence;
-import gavel.client.trader.Request;
-import gavel.sheet.Sheet;
-import gavel.client.iec.Submission;
 import gavel.cli.TableOptions;
-import gavel.client.trader.Trader;
-import java.io.UncheckedIOException;
-import gavel.client.trader.Wish;
+import gavel.client.Client;
+import gavel.client.iec.Submission;
+import gavel.client.trader.Bids;
 import gavel.client.trader.Outcome;
+import gavel.client.trader.Request;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
+import gavel.sheet.Sheet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** A command that sends a file of bids. If that is a bid document, it also writes the acknowledgement. */
 abstract class FromFile extends Placing {
@@ -90,7 +90,8 @@ abstract class FromFile extends Placing {
                     tellWhether(submission.abandon(
                             Optional.ofNullable(failure.getMessage()).filter(_ -> failure.exit() != Exit.UNAVAILABLE)));
                 } catch (UncheckedIOException unwritten) {
-                    note("No acknowledgement could be written: " + Errors.explain(unwritten).getMessage() + ".");
+                    note("No acknowledgement could be written: "
+                            + Errors.explain(unwritten).getMessage() + ".");
                 }
             }
             throw e;
@@ -98,12 +99,15 @@ abstract class FromFile extends Placing {
     }
 
     private void tellWhether(boolean isAcknowledged) {
-        note(isAcknowledged ? "The acknowledgement is in " + acknowledgement() + "." : "No new acknowledgement is written.");
+        note(
+                isAcknowledged
+                        ? "The acknowledgement is in " + acknowledgement() + "."
+                        : "No new acknowledgement is written.");
     }
 
     private Path acknowledgement() {
-        return chosen.orElseGet(
-                () -> file.resolveSibling(String.valueOf(file.getFileName()).replaceFirst("(?i)\\.xml$", "") + ".ack.xml"));
+        return chosen.orElseGet(() ->
+                file.resolveSibling(String.valueOf(file.getFileName()).replaceFirst("(?i)\\.xml$", "") + ".ack.xml"));
     }
 
     private void checkAcknowledgement() {

@@ -170,6 +170,7 @@ class FollowingHandoversTest {
     @Test
     void noCommandEndsAtAClusterThatHasHandedOver() throws IOException {
         Files.writeString(folder.resolve("bids.csv"), "lot,amount\nnowhere,20\n");
+        Files.writeString(folder.resolve("offers.csv"), "lot,offered_mw\nnowhere,20\n");
         Files.writeString(folder.resolve("allowed.csv"), "account,bids\nanna,1000\n");
         String key = KeyFile.read(folder.resolve("exchange.key")).verifyingKey().toString();
         List<String> lines = new ArrayList<>(List.of(
@@ -178,6 +179,7 @@ class FollowingHandoversTest {
                 "auction results",
                 "auction curve north",
                 "auction rows north",
+                "exchange keys",
                 "exchange ready"));
         Stream.of(
                         "place nowhere 1",
@@ -187,6 +189,7 @@ class FollowingHandoversTest {
                         "replace nowhere 1",
                         "withdraw nowhere",
                         "again",
+                        "put nowhere 1",
                         "receipt nowhere --out @receipt.json")
                 .forEach(words -> lines.add("bid " + words + " --account @anna --auction weekly"));
         Stream.of("show", "winnings").forEach(words -> lines.add("account " + words + " --account @anna"));
@@ -202,6 +205,14 @@ class FollowingHandoversTest {
                         "payouts",
                         "settlement",
                         "rows --csv",
+                        "amend weekly @offers.csv",
+                        "curtail weekly @offers.csv",
+                        "grant-key twin " + key + " --role read",
+                        "revoke-key nobody",
+                        "set-root " + key + " --threshold 1 --draft @root.order",
+                        "two-signatures off",
+                        "send @root.order",
+                        "documents --eic 11XVELTGRID----X --out @papers",
                         "recall",
                         "list @lots.csv --name late --close 2020-01-01T00:00Z",
                         "cancel none --reason Fog",

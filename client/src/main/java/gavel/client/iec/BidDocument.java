@@ -1,18 +1,19 @@
 package gavel.client.iec;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.List;
+import gavel.client.trader.Wish;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import java.util.Optional;
 import gavel.protocol.market.Product;
-import java.util.Set;
 import gavel.sheet.Sheet;
 import gavel.sheet.Texts;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
-import gavel.client.trader.Wish;
+import java.util.function.Consumer;
+
 /** A trader's bids. Each point with a quantity is a bid, whose reference is the id of its time series. */
 public final class BidDocument {
     private static final int MAX_REVISION = 999;
@@ -112,7 +113,8 @@ public final class BidDocument {
             throw refusal("it has the bids of %s, and this account is %s".formatted(parties.trader(), own.trader()));
         }
         if (!parties.exchange().equals(own.exchange())) {
-            throw refusal("it is addressed to %s, and this exchange is %s".formatted(parties.exchange(), own.exchange()));
+            throw refusal(
+                    "it is addressed to %s, and this exchange is %s".formatted(parties.exchange(), own.exchange()));
         }
     }
 
@@ -123,7 +125,9 @@ public final class BidDocument {
                 throw refusal("it is for the auction %s, not %s".formatted(Texts.quote(auction), listing.name()));
             }
         }
-        if (listing.lots().stream().flatMap(lot -> Flow.of(lot).stream()).noneMatch(flow -> period.contains(flow.time()))) {
+        if (listing.lots().stream()
+                .flatMap(lot -> Flow.of(lot).stream())
+                .noneMatch(flow -> period.contains(flow.time()))) {
             throw refusal("%s has no lot between two EICs that is delivered in its period, from %s to %s"
                     .formatted(listing.name(), period.start(), period.end()));
         }

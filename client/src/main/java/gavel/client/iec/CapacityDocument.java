@@ -1,18 +1,19 @@
 package gavel.client.iec;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import gavel.client.exchange.Imports;
-import java.util.List;
 import gavel.protocol.Listing;
-import java.util.Map;
 import gavel.protocol.Money;
-import java.util.Optional;
-import gavel.sheet.PriceUnit;
 import gavel.protocol.market.Product;
+import gavel.sheet.PriceUnit;
 import gavel.sheet.Row;
 import gavel.sheet.Sheet;
 import gavel.sheet.Texts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
 /** Offered capacity, from a publication or a capacity document. Each step of time on each border is a lot. */
 public final class CapacityDocument {
     private static final String OTHER_BORDERS = "*";
@@ -46,9 +47,12 @@ public final class CapacityDocument {
         if (terms.isEmpty()) {
             byBorder.put(OTHER_BORDERS, Terms.NONE);
         }
-        return Element.read(source, file, document -> points(document, auction).stream()
-                .map(point -> offered(point, byBorder))
-                .toList());
+        return Element.read(
+                source,
+                file,
+                document -> points(document, auction).stream()
+                        .map(point -> offered(point, byBorder))
+                        .toList());
     }
 
     private static List<Points.Point> points(Element document, String auction) {
@@ -69,9 +73,11 @@ public final class CapacityDocument {
             series.optional("auction.mRID")
                     .filter(named -> !named.text().equals(auction))
                     .ifPresent(named -> {
-                        throw named.fault("it is for the auction %s, not %s".formatted(Texts.quote(named.text()), auction));
+                        throw named.fault(
+                                "it is for the auction %s, not %s".formatted(Texts.quote(named.text()), auction));
                     });
-            if (series.all("Reason").stream().anyMatch(it -> it.one("code").text().equals("A99"))) {
+            if (series.all("Reason").stream()
+                    .anyMatch(it -> it.one("code").text().equals("A99"))) {
                 throw series.fault("its Reason says that the auction is cancelled");
             }
             series.optional("measurement_Unit.name")

@@ -1,28 +1,28 @@
 package gavel.client.iec;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.io.ByteArrayInputStream;
-import java.time.format.DateTimeParseException;
-import java.util.function.Function;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
 import gavel.protocol.Money;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.time.OffsetDateTime;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.Set;
 import gavel.sheet.Sheet;
 import gavel.sheet.Texts;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
+import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
+import org.xml.sax.Locator;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
-import org.xml.sax.Locator;
 import org.xml.sax.helpers.DefaultHandler;
 
 /** An element of a document that is being read. Whatever it cannot give is an IllegalArgumentException that names the line. */
@@ -71,7 +71,9 @@ final class Element {
                     "line %d: %s"
                             .formatted(
                                     e.getLineNumber(),
-                                    why.contains("DOCTYPE") ? "a document may have no DOCTYPE" : "its XML is broken: " + why),
+                                    why.contains("DOCTYPE")
+                                            ? "a document may have no DOCTYPE"
+                                            : "its XML is broken: " + why),
                     e);
         } catch (SAXException | IOException e) {
             throw new IllegalArgumentException("its XML is broken: " + e, e);
@@ -143,7 +145,8 @@ final class Element {
 
     void require(String meaning, String... codes) {
         if (!List.of(codes).contains(text())) {
-            throw fault("Gavel takes only %s (%s), not %s".formatted(meaning, String.join(" or ", codes), Texts.quote(text)));
+            throw fault("Gavel takes only %s (%s), not %s"
+                    .formatted(meaning, String.join(" or ", codes), Texts.quote(text)));
         }
     }
 

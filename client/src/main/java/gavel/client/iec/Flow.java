@@ -1,14 +1,15 @@
 package gavel.client.iec;
 
-import java.time.format.DateTimeFormatter;
 import gavel.protocol.Listing;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.time.OffsetDateTime;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import gavel.protocol.market.Product;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * What a point of a document is about: power from one area to another for some time. It gives the lot its name, so every party
  * finds the same lot with no table between them.

@@ -1,15 +1,15 @@
 package gavel.client.iec;
 
-import java.time.temporal.ChronoUnit;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
-import java.io.StringWriter;
 
 /** Writes a document, or a run of its elements, one to a line. The schemas fix their order, and the caller keeps it. */
 final class Markup {
@@ -83,7 +83,10 @@ final class Markup {
     }
 
     Markup reason(String code, String words) {
-        return open("Reason").add("code", code).add("text", fitted(words, MAX_REASON)).close();
+        return open("Reason")
+                .add("code", code)
+                .add("text", fitted(words, MAX_REASON))
+                .close();
     }
 
     /** Free text, cut to a schema's length and without what XML cannot hold. */

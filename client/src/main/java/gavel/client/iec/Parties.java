@@ -2,15 +2,16 @@ package gavel.client.iec;
 
 import gavel.client.trader.AccountFolder;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
+import gavel.sheet.Sheet;
+import gavel.sheet.Texts;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import gavel.protocol.file.Presence;
-import gavel.sheet.Sheet;
-import gavel.sheet.Texts;
+
 /** The Energy Identification Codes by which a trader's documents name it and its exchange. The ledger knows neither. */
 public record Parties(String trader, String exchange) {
     static final String EIC = "[0-9A-Z-]{16}";

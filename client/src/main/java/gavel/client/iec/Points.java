@@ -1,17 +1,18 @@
 package gavel.client.iec;
 
-import java.util.ArrayList;
+import gavel.sheet.Texts;
 import java.time.Duration;
-import java.util.HashMap;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.Set;
-import gavel.sheet.Texts;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+
 /** Reads the time series of one document, and gives each step of time its point. */
 final class Points {
     record Point(Flow flow, Element values) {}
@@ -82,8 +83,10 @@ final class Points {
         List<Integer> days = CALENDAR_STEPS.get(resolution.text());
         if (days != null) {
             if (periodMinutes < Duration.ofDays(days.getFirst()).minusHours(1).toMinutes()
-                    || periodMinutes > Duration.ofDays(days.getLast()).plusHours(1).toMinutes()) {
-                throw resolution.fault("the length of such a step depends on the time zone, so give each its own Period");
+                    || periodMinutes
+                            > Duration.ofDays(days.getLast()).plusHours(1).toMinutes()) {
+                throw resolution.fault(
+                        "the length of such a step depends on the time zone, so give each its own Period");
             }
             return periodMinutes;
         }

@@ -1,27 +1,28 @@
 package gavel.client.iec;
 
-import java.util.ArrayList;
+import gavel.client.clock.Times;
+import gavel.client.read.LotRows;
 import gavel.client.trader.Award;
-import java.util.function.BiConsumer;
-import java.util.Comparator;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.tally.LotResult;
+import gavel.sheet.Mistakes;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
-import gavel.protocol.Listing;
-import gavel.protocol.tally.LotResult;
-import gavel.client.read.LotRows;
 import java.util.Map;
-import gavel.sheet.Mistakes;
-import gavel.protocol.Money;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
-import gavel.client.clock.Times;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * The documents that give a settled auction's result, in parts that are made as they are read. They are dated at the close and show
  * what was won, before any curtailment, so an auction always gives the same bytes.
@@ -58,14 +59,21 @@ public final class ResultDocuments {
         this.listing = listing;
         this.exchange = Parties.eic(exchange);
         for (Listing.Lot lot : listing.lots()) {
-            flows.put(lot.name(), Flow.of(lot).orElseThrow(() -> new IllegalArgumentException(
-                    "no document can describe the lot %s: it needs a quantity, a delivery_start, and a border of two EICs with > between them"
-                            .formatted(lot.name()))));
+            flows.put(
+                    lot.name(),
+                    Flow.of(lot)
+                            .orElseThrow(() -> new IllegalArgumentException(
+                                    "no document can describe the lot %s: it needs a quantity, a delivery_start, and a border of two EICs with > between them"
+                                            .formatted(lot.name()))));
         }
         if (listing.name().length() > Markup.MAX_ID) {
-            throw new IllegalArgumentException("no document can name an auction in over " + Markup.MAX_ID + " characters");
+            throw new IllegalArgumentException(
+                    "no document can name an auction in over " + Markup.MAX_ID + " characters");
         }
-        period = flows.values().stream().map(Flow::time).reduce(Interval::spanning).orElseThrow();
+        period = flows.values().stream()
+                .map(Flow::time)
+                .reduce(Interval::spanning)
+                .orElseThrow();
     }
 
     /** A trader's own, with a time series for each reference and border on which it won. */
@@ -75,7 +83,8 @@ public final class ResultDocuments {
             Flow flow = flow(award.lot().name());
             Map<String, Integer> ranks = new HashMap<>();
             for (Award.Part bid : award.bids()) {
-                Series series = new Series(bid.reference(), ranks.merge(bid.reference(), 1, Integer::sum), flow.border());
+                Series series =
+                        new Series(bid.reference(), ranks.merge(bid.reference(), 1, Integer::sum), flow.border());
                 all.computeIfAbsent(series, _ -> new ArrayList<>())
                         .add(new Point(flow, bid.filled().orElseThrow(), Optional.of(award.price()), Optional.of(bid)));
             }
@@ -85,7 +94,8 @@ public final class ResultDocuments {
         return document(xml, all, (series, points) -> {
             xml.add(
                     "bid_Original_MarketDocument.bid_TimeSeries.mRID",
-                    Optional.of(series.owner()).filter(it -> !it.isEmpty() && it.equals(Markup.fitted(it, Markup.MAX_ID))));
+                    Optional.of(series.owner())
+                            .filter(it -> !it.isEmpty() && it.equals(Markup.fitted(it, Markup.MAX_ID))));
             areas(xml.add("auction.mRID", listing.name()), points)
                     .add("marketAgreement.mRID", contract(account, series.border()))
                     .add("marketAgreement.type", contractType());
@@ -110,7 +120,8 @@ public final class ResultDocuments {
                         .filter(account -> !Parties.isEic(codes.getOrDefault(account, account)))
                         .distinct()
                         .toList());
-        Markup xml = heading("TotalAllocationResult", "totalallocationresultdocument:7:1", "A23", Parties.eic(receiver), "A04");
+        Markup xml = heading(
+                "TotalAllocationResult", "totalallocationresultdocument:7:1", "A23", Parties.eic(receiver), "A04");
         return document(xml, all, (series, points) -> {
             // The schema asks for the bid document's name, which never leaves the trader's machine.
             xml.add("bidDocument_MarketDocument.mRID", "NA")
@@ -148,7 +159,10 @@ public final class ResultDocuments {
     public static List<Share> shares(LotRows lot) {
         return lot.wonMw().entrySet().stream()
                 .map(won -> new Share(
-                        won.getKey(), lot.lot().name(), won.getValue(), lot.result().price().orElseThrow()))
+                        won.getKey(),
+                        lot.lot().name(),
+                        won.getValue(),
+                        lot.result().price().orElseThrow()))
                 .toList();
     }
 
@@ -191,7 +205,8 @@ public final class ResultDocuments {
                 .eic("domain.mRID", flow(listing.lots().getFirst().name()).to());
     }
 
-    private static Stream<byte[]> document(Markup xml, Map<Series, List<Point>> all, BiConsumer<Series, List<Point>> body) {
+    private static Stream<byte[]> document(
+            Markup xml, Map<Series, List<Point>> all, BiConsumer<Series, List<Point>> body) {
         Iterator<Map.Entry<Series, List<Point>>> left = all.entrySet().iterator();
         return IntStream.rangeClosed(1, all.size() + 1).mapToObj(number -> {
             if (left.hasNext()) {
@@ -219,7 +234,8 @@ public final class ResultDocuments {
         for (List<Point> run : runs(points)) {
             Interval first = run.getFirst().flow().time();
             xml.open("Period")
-                    .interval("timeInterval", first.spanning(run.getLast().flow().time()))
+                    .interval(
+                            "timeInterval", first.spanning(run.getLast().flow().time()))
                     .add("resolution", "PT" + first.minutes() + "M");
             int position = 0;
             for (Point point : run) {

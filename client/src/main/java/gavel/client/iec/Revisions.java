@@ -1,18 +1,19 @@
 package gavel.client.iec;
 
 import gavel.client.trader.AccountFolder;
-import java.util.Arrays;
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
-import gavel.protocol.file.DurableFiles;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.nio.file.Path;
-import gavel.protocol.file.Presence;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
 /** The revisions of one bid document that a folder may have sent. Each is a file with a hash of its bids. */
 final class Revisions {
     private static final Domain DOCUMENT = new Domain("bid-document");
@@ -28,10 +29,12 @@ final class Revisions {
         // Some back offices give every day's document the same name.
         this.folder = account.path()
                 .resolve("documents")
-                .resolve(hash(Stream.of(document.id().name(), document.period().start().toString())));
+                .resolve(hash(Stream.of(
+                        document.id().name(), document.period().start().toString())));
         this.own = folder.resolve(String.valueOf(document.id().revision()));
         this.bids = hash(document.wishes().stream()
-                        .map(it -> it.lot() + " " + it.amount() + " " + it.quantity().orElseThrow() + " " + it.reference())
+                        .map(it -> it.lot() + " " + it.amount() + " "
+                                + it.quantity().orElseThrow() + " " + it.reference())
                         .sorted())
                 .getBytes(StandardCharsets.UTF_8);
     }
@@ -50,16 +53,19 @@ final class Revisions {
         int revision = document.id().revision();
         int latest = latest();
         if (latest > revision) {
-            throw document.refusal("it is revision %d, and this folder has sent revision %d".formatted(revision, latest));
+            throw document.refusal(
+                    "it is revision %d, and this folder has sent revision %d".formatted(revision, latest));
         }
         if (latest > 0 && latest < revision && !replaces) {
-            throw document.refusal("it replaces revision " + latest + ", so it must be set as a book, with 'gavel bid set'");
+            throw document.refusal(
+                    "it replaces revision " + latest + ", so it must be set as a book, with 'gavel bid set'");
         }
         if (latest < revision) {
             DurableFiles.createSecret(own, bids);
             isClaimed = true;
         } else if (!hasSameBids()) {
-            throw document.refusal("this folder has sent other bids as revision " + revision + ": raise its revisionNumber");
+            throw document.refusal(
+                    "this folder has sent other bids as revision " + revision + ": raise its revisionNumber");
         }
     }
 

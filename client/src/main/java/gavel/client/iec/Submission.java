@@ -1,22 +1,22 @@
 package gavel.client.iec;
 
 import gavel.client.trader.AccountFolder;
-import java.util.stream.Collectors;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Wish;
+import gavel.protocol.Listing;
 import gavel.protocol.file.DurableFiles;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import gavel.protocol.Listing;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import gavel.client.trader.Wish;
-import gavel.client.trader.Outcome;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One bid document on its way from a folder to the cluster, and the acknowledgement that answers it. Call {@link #read} and {@link
@@ -41,7 +41,7 @@ public final class Submission {
     private boolean isRepeat;
     private boolean isAnswered;
 
-    /** @param acknowledgement the file to write */
+    /** Throws if the folder has no {@link Parties}. It writes only the folder and {@code acknowledgement}. */
     public Submission(AccountFolder folder, String source, Path acknowledgement) {
         this.folder = folder;
         this.parties = Parties.of(folder);
@@ -57,7 +57,7 @@ public final class Submission {
         return document.wishes();
     }
 
-    /** @param isBook whether the bids are to be set as a whole book */
+    /** The last checks. {@code isBook} says whether the bids are to be set as a whole book. */
     public void begin(Listing listing, boolean isBook) {
         BidDocument read = Objects.requireNonNull(document);
         read.requireFor(listing);
@@ -96,7 +96,9 @@ public final class Submission {
                     ACCEPTED,
                     "The validators' receipts are verified, in the auction with the id "
                             + outcome.auction().id()
-                            + outcome.commit().map(slot -> ". The book's slot is " + slot).orElse(""));
+                            + outcome.commit()
+                                    .map(slot -> ". The book's slot is " + slot)
+                                    .orElse(""));
         } else {
             xml.reason(amiss.size() == outcome.rows().size() ? REJECTED : PARTLY_REJECTED, why(amiss.getFirst()));
         }
