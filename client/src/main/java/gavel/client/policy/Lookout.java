@@ -7,6 +7,9 @@ final class Lookout {
     /** A timer that fires this late shows that the thread is behind, so the answer may be waiting in its socket. */
     static final long BEHIND_NS = MILLISECONDS.toNanos(10);
 
+    /** Copies need so long before the close even from a client that is next to the validators. */
+    private static final long FOR_THE_COPIES_NS = MILLISECONDS.toNanos(400);
+
     /** Whether a notice has come since the latest wave. */
     boolean noticed;
 
@@ -44,13 +47,12 @@ final class Lookout {
 
     /**
      * A holder expects a wait. Copies would only lengthen one that is the whole cluster's, but that word may be a lie,
-     * so they still go in time for the close. The last ones of all clients must not come in one instant.
+     * so it buys at most half of the time that was left.
      */
     void allow(long expectedNs) {
         long trustNs = routes.trustNs();
-        long lastCallNs = delivery.ageNs()
-                + delivery.deadline.untilCloseNs()
-                - transport.random().nextLong(trustNs, 2 * trustNs);
+        long hadNs = delivery.ageNs() + delivery.deadline.untilCloseNs();
+        long lastCallNs = Math.min(hadNs / 2, hadNs - Math.max(FOR_THE_COPIES_NS, trustNs));
         long askedNs = routes.calmNoticeNs() + expectedNs * 3 / 2;
         long allowedNs = Math.min(askedNs, Math.max(trustNs, Math.min(lastCallNs, Deadline.LONG_NS)));
         receiptDueNs = delivery.startNs + Math.max(allowedNs, receiptDueNs - delivery.startNs);
