@@ -28,7 +28,7 @@ With 7 paused and two more standing still for 700 ms in each 730, the simulated 
 `LaneWindow` is the one brake on a lane: 16 batches, or 3 s without a certificate. Past 8 batches it spaces the small ones, so that a slow round has about four and the window lasts.
 If the process itself has been 100 ms late, the limit is the old 600 ms, because then each entry does make the round longer. It replaces `Pace`'s state, its three thresholds, and the queue's expiry without ticks.
 
-The cost is that a lane which alone gets no votes passes its entries on after 3 s, where it was 600 ms. Its clients' standbys and copies do not wait for that.
+A first version let a lane that alone got no votes go on for 3 s too, and the simulator's days then hardly ever passed entries on. So a lane also stops once another has a certificate stamped 600 ms after its own batch.
 At three times their capacity, four cold validators counted 59,740 and 52,393 bids, against 67,006 and 54,761 at 3a8ab191 (`--steady --seconds 12 --scale 0.15 --seed 77`, in turn on four shared cores).
 
 ## A bid's place

@@ -100,10 +100,10 @@ public enum Timer {
     LAST_NOTICE(ofMillis(400)),
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
-    /** A process that has fallen behind leaves new entries in its queue once its lane has waited so long for a certificate. */
+    /** A lane whose trouble is its own leaves new entries in its queue once it has waited so long for a certificate. */
     STALL(ofMillis(600)),
 
-    /** One that keeps up goes on for so long. */
+    /** Any other goes on for so long. */
     LONGEST_FLIGHT(ofSeconds(3)),
 
     /** A client's longest wait during bidding, before it is answered {@code Pending}. Waiting for a turn in an overload does not count. */

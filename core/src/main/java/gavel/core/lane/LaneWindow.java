@@ -1,5 +1,6 @@
 package gavel.core.lane;
 
+import gavel.protocol.lane.LaneId;
 import gavel.core.host.Host;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
@@ -10,20 +11,24 @@ import java.util.Deque;
  * The batches that an owner has out without certificates. It is the one brake on a lane, and only speed depends on it.
  *
  * <p>A slow disk, network or voter carries as much as ever, only later. So a lane goes on through rounds of seconds, in
- * fewer and larger batches. It stops early only if its own process is short of time, since each further entry then makes
- * the round longer still, and had better wait in the queue or go to another lane.
+ * fewer and larger batches. It stops early only if the trouble is its own: its process is short of time, or other lanes
+ * overtake it. Its entries had then better wait in the queue, or go to another lane.
  */
 public final class LaneWindow {
     /** While rounds are slow, a lane makes about so many batches in each, so that it never has to wait for a whole round. */
     private static final int BATCHES_IN_A_SLOW_ROUND = 4;
 
     private final Host host;
+    private final Replica replica;
+    private final LaneId own;
 
     /** When each was proposed, the oldest first. */
     private final Deque<Long> outSinceNs = new ArrayDeque<>();
 
-    LaneWindow(Host host) {
+    LaneWindow(Host host, Replica replica, LaneId own) {
+        this.own = own;
         this.host = host;
+        this.replica = replica;
     }
 
     /** How long the lowest of them has been out. */
@@ -44,7 +49,14 @@ public final class LaneWindow {
     public boolean isFull(long keptUpNs) {
         long waitedNs = waitedNs();
         return outSinceNs.size() >= host.threshold(Threshold.BATCHES_IN_FLIGHT)
-                || waitedNs >= (keptUpNs > waitedNs ? Timer.LONGEST_FLIGHT.ns() : Timer.STALL.ns());
+                || waitedNs >= Timer.LONGEST_FLIGHT.ns()
+                || (waitedNs >= Timer.STALL.ns() && (keptUpNs <= waitedNs || isOvertaken(waitedNs)));
+    }
+
+    /** Whether a much later batch of another lane has its certificate, so that the trouble is this lane's own. */
+    private boolean isOvertaken(long waitedNs) {
+        long laterNs = host.wallNs() - waitedNs + Timer.STALL.ns();
+        return replica.lanes().stream().filter(lane -> !lane.id().equals(own)).flatMap(lane -> lane.tip().stream()).anyMatch(tip -> tip.stampNs() > laterNs);
     }
 
     /** Whether a batch that is not full is worth one of the places that are left. */

@@ -56,9 +56,9 @@ public final class Proposer {
     public Proposer(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
-        this.window = new LaneWindow(self.host());
         this.askedForVotesNs = self.host().monotonicNs();
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
+        this.window = new LaneWindow(self.host(), replica, id);
     }
 
     public LaneId id() {

@@ -71,6 +71,19 @@ class OverloadTest {
     }
 
     @Test
+    void aLaneThatOthersOvertakeDoesSoWithoutWaitingOutASlowRound() {
+        bench.submit(bid(2));
+        bench.run(700);
+        Batch others = first(bid(3));
+        bench.propose(others);
+        bench.certify(others, bench.nowMs());
+
+        bench.send(2, bid);
+        bench.run(600);
+        assertThat(bench.host.take(LaneMessage.Passed.class)).containsExactly(new LaneMessage.Passed(AUCTION, bid));
+    }
+
+    @Test
     void aBidThatItsHelperSitsOnIsNotCalledRefused() {
         stall();
         Reply reply = bench.send(2, bid);
