@@ -19,6 +19,8 @@ public enum Threshold {
     FULL_BATCH(1024),
     /** An owner's batches without a certificate, past which it proposes no more entries. */
     BATCHES_IN_FLIGHT(16),
+    /** The same for the wait of the lowest of them. */
+    LONGEST_FLIGHT_MS(Timer.LONGEST_FLIGHT.ms()),
     /** Entries that wait for their check, past which those who have sent the most are refused. */
     WAITING(32_768),
     /** The least time between two ticks. */

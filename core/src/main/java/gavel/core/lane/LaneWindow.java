@@ -1,11 +1,12 @@
 package gavel.core.lane;
 
-import gavel.protocol.lane.LaneId;
 import gavel.core.host.Host;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
+import gavel.protocol.lane.LaneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The batches that an owner has out without certificates. It is the one brake on a lane, and only speed depends on it.
@@ -49,14 +50,17 @@ public final class LaneWindow {
     public boolean isFull(long keptUpNs) {
         long waitedNs = waitedNs();
         return outSinceNs.size() >= host.threshold(Threshold.BATCHES_IN_FLIGHT)
-                || waitedNs >= Timer.LONGEST_FLIGHT.ns()
+                || TimeUnit.NANOSECONDS.toMillis(waitedNs) >= host.threshold(Threshold.LONGEST_FLIGHT_MS)
                 || (waitedNs >= Timer.STALL.ns() && (keptUpNs <= waitedNs || isOvertaken(waitedNs)));
     }
 
     /** Whether a much later batch of another lane has its certificate, so that the trouble is this lane's own. */
     private boolean isOvertaken(long waitedNs) {
         long laterNs = host.wallNs() - waitedNs + Timer.STALL.ns();
-        return replica.lanes().stream().filter(lane -> !lane.id().equals(own)).flatMap(lane -> lane.tip().stream()).anyMatch(tip -> tip.stampNs() > laterNs);
+        return replica.lanes().stream()
+                .filter(lane -> !lane.id().equals(own))
+                .flatMap(lane -> lane.tip().stream())
+                .anyMatch(tip -> tip.stampNs() > laterNs);
     }
 
     /** Whether a batch that is not full is worth one of the places that are left. */

@@ -57,7 +57,7 @@ public final class Scale {
             case CHECK_JOB, FULL_BATCH, WAITING, DEFERRED_HEADS -> 8;
             case FAR_BEHIND, CHECKER_JOB, CERTIFICATES_IN_A_MESSAGE, ENTRIES_ON_HEAP -> 24;
             case SLICE -> 6;
-            case WAVES_END_MS -> 500;
+            case WAVES_END_MS, LONGEST_FLIGHT_MS -> 500;
             case BATCHES_IN_FLIGHT, TICK_GATHERING_MS, TICK_SPACING_MS, TICK_PATIENCE_MS ->
                 slow ? 4 * threshold.standard() : Math.min(threshold.standard(), 8);
         };
