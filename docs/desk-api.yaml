@@ -12,7 +12,7 @@ info:
 
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
 
-    The desk stores and sends nothing of an instruction until a quorum has answered it, or for `put` has given the time in the last 15 s. In an outage it waits in memory:
+    The desk stores and sends nothing of an instruction until a quorum has answered it, or for `put` has lately given the time. In an outage it waits in memory:
 
     - **Without a ticket** it waits for 30 to 60 s. Status 503 then says that nothing was sent, and that nothing will be. It is dropped
       if its caller hangs up first, but a caller that has no answer cannot know whether it had been sent by then.

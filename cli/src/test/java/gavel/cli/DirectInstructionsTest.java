@@ -69,6 +69,22 @@ class DirectInstructionsTest {
     }
 
     @Test
+    void inTheRushAnOldTimeWillDo() throws Exception {
+        Player late =
+                new Player(venue, "late", 10_000, Instant.now().plusSeconds(100).truncatedTo(ChronoUnit.SECONDS));
+        Bids rushed = new Trader(venue.newClient(), AccountFolder.open(late.home)).bids(late.auction());
+        assertSaved(rushed.put(List.of(bid("north", 1, 20)), Consent.NONE));
+        Thread.sleep(Duration.ofSeconds(16));
+        venue.weather.asked.clear();
+
+        assertSaved(rushed.put(List.of(bid("north", 1, 30)), Consent.NONE));
+        assertThat(venue.weather.asked).noneMatch(path -> path.matches("/v1/(roll|status|accounts).*"));
+        assertThat(rushed.refresh(Progress.NONE))
+                .extracting(OwnBid::amount)
+                .containsExactly(Optional.of(new Money(3_000)));
+    }
+
+    @Test
     void ofManyOnTheirWayTheLastForEachLineStands() {
         Stream<CompletableFuture<Saved>> early = IntStream.range(0, 300)
                 .mapToObj(i -> i % 7 == 0 ? put(Put.withdrawal("south", "")) : put(bid("south", 1 + i % 3, 500 - i)));

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.clock.CarriedTime;
+import gavel.client.clock.CarriedTime.Time;
 import gavel.client.clock.Moment;
 import gavel.client.clock.TimeBounds;
 import gavel.client.trader.Survey.Depth;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  */
 final class Direct {
     private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
+
+    private static final Duration RUSH = Duration.ofMinutes(2);
 
     private final OwnAuction auction;
     private final Queue<Given> waiting = new ConcurrentLinkedQueue<>();
@@ -89,7 +91,7 @@ final class Direct {
         boolean isKeyKnown = auction.admittedKey()
                 .filter(key -> key.equals(newest) || askedWith.equals(Optional.of(newest)))
                 .isPresent();
-        if (!isKeyKnown || time(Moment.now()).isEmpty()) {
+        if (!isKeyKnown || time(Moment.now()).filter(this::willDo).isEmpty()) {
             CompletableFuture<Survey.Reading> reading = auction.survey.start(Depth.TIME);
             var _ = Command.orNotSent(auction::terms);
             Command.require(auction, Survey.await(reading));
@@ -100,6 +102,12 @@ final class Direct {
         }
         var _ = Command.orNotSent(auction::terms);
         return true;
+    }
+
+    /** In the rush, validators put bids before reads. Asking then could cost the bid, and would add to their load when it is worst. */
+    private boolean willDo(Time time) {
+        return time.isFresh()
+                || auction.info().closeNs() - time.ns() - time.setAside().toNanos() < RUSH.toNanos();
     }
 
     private boolean keepsAnyWaiting(NotSent why) {
@@ -128,9 +136,10 @@ final class Direct {
     /** Returns what follows once the write has ended. */
     private Runnable store(Given given) {
         try {
-            Command.Stored stored = given.command().storeInTurn(auction.survey.last(), timing(given.caller()));
+            Time time = dated(given.caller());
+            Command.Stored stored = given.command().storeInTurn(auction.survey.last(), timing(given.caller(), time));
             return stored.planned().isClean()
-                    ? () -> send(given, stored)
+                    ? () -> send(given, stored, time)
                     : () -> answer(given, () -> {
                         throw given.command().stopped(given.caller(), stored);
                     });
@@ -141,29 +150,32 @@ final class Direct {
         }
     }
 
-    private Timing timing(Caller caller) {
-        Moment now = Moment.now();
-        OptionalLong timeNs = time(caller.given());
-        if (timeNs.isEmpty() || !caller.given().runsTo(now)) {
-            throw new NothingSent(
-                    List.of(
-                            "the machine slept, or its clock was set, while this waited: give it again if you still mean it"),
-                    List.of());
-        } else if (timeNs.getAsLong() - CarriedTime.AHEAD.toNanos()
-                >= auction.info().closeNs()) {
+    private Time dated(Caller caller) {
+        Time time = time(caller.given())
+                .filter(_ -> caller.given().runsTo(Moment.now()))
+                .orElseThrow(() -> new NothingSent(
+                        List.of(
+                                "the machine slept, or its clock was set, while this waited: give it again if you still mean it"),
+                        List.of()));
+        if (time.ns() - CarriedTime.AHEAD.toNanos() >= auction.info().closeNs()) {
             throw Command.closed(auction.info());
         }
-        long dateNs = timeNs.getAsLong() - caller.heldUp().toNanos();
-        return new Timing(caller, now, List.of(new TimeBounds(caller.given(), dateNs, dateNs)), Stream::empty, false);
+        return time;
     }
 
-    private OptionalLong time(Moment then) {
-        return auction.trader.client.clock().carried().ns(then);
+    private static Timing timing(Caller caller, Time time) {
+        long dateNs = time.ns() - caller.heldUp().toNanos();
+        return new Timing(
+                caller, Moment.now(), List.of(new TimeBounds(caller.given(), dateNs, dateNs)), Stream::empty, false);
     }
 
-    private void send(Given given, Command.Stored stored) {
+    private Optional<Time> time(Moment then) {
+        return auction.trader.client.clock().carried().at(then);
+    }
+
+    private void send(Given given, Command.Stored stored, Time time) {
         given.caller().stored(stored.slots(auction));
-        Saving saving = new Saving(auction, given.caller(), stored, Moment.now());
+        Saving saving = new Saving(auction, given.caller(), stored, time.setAside());
         if (stored.planned().together()) {
             auction.trader.booksUnderWay.add(auction.id);
             answer(given, saving::sendBook);

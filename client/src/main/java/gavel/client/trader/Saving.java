@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /** The second half of a {@link Direct} instruction: it sends what is stored, and says what the receipts show. */
 final class Saving {
-    /** How far a date may lie before its receipt's clocks, beyond the time that the instruction waited. */
+    /** How far a date may lie before its receipt's clocks, beyond the time that the instruction waited, and what was set aside. */
     private static final Duration BEHIND = Duration.ofSeconds(2);
 
     /** A large instruction gets so much longer for each row. */
@@ -28,17 +28,18 @@ final class Saving {
     private final OwnAuction auction;
     private final Caller caller;
     private final Command.Stored stored;
-    private final Moment sent;
+    private final Duration setAside;
+    private final Moment sent = Moment.now();
     private long heardNs;
 
     /** Whether one of the exchange's orders stopped a row. The next instruction should go by that. */
     private boolean metAnOrder;
 
-    Saving(OwnAuction auction, Caller caller, Command.Stored stored, Moment sent) {
+    Saving(OwnAuction auction, Caller caller, Command.Stored stored, Duration setAside) {
         this.auction = auction;
         this.caller = caller;
         this.stored = stored;
-        this.sent = sent;
+        this.setAside = setAside;
     }
 
     /** It completes once each has an answer, or the patience is up. The sending goes on behind it. */
@@ -101,7 +102,9 @@ final class Saving {
     }
 
     private Saved.Row unreceipted(String lot, String line, Digest slot, Optional<Reason> against) {
-        metAnOrder |= against.filter(reason -> reason != Reason.CLOSED).isPresent();
+        metAnOrder |= against.filter(
+                        reason -> reason.isFinal() ? reason != Reason.CLOSED : reason == Reason.UNKNOWN_ACCOUNT)
+                .isPresent();
         boolean isFinal = against.filter(Reason::isFinal).isPresent();
         String why = against.map(reason -> (isFinal ? "" : "not taken so far: ") + reason.explanation())
                 .orElse("it has no receipt yet");
@@ -117,6 +120,7 @@ final class Saving {
             auction.trader.client.clock().carried().hear(timeNs, sent);
         }
         Duration waited = caller.heldUp().plus(caller.given().until(Moment.now()));
-        return timeNs - stored.timing().dateNs() > BEHIND.plus(waited).toNanos();
+        return timeNs - stored.timing().dateNs()
+                > BEHIND.plus(setAside).plus(waited).toNanos();
     }
 }
