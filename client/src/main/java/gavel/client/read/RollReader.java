@@ -47,6 +47,9 @@ public final class RollReader {
 
     private static final Duration LONGEST = Duration.ofSeconds(9);
 
+    /** While the whole cluster is short of time before a close, a crowd that turned to quorums would keep it so. */
+    private static final Duration LONGEST_IN_A_RUSH = Duration.ofSeconds(25);
+
     /** After that it asks nobody for twice as long as it has tried, and at least this, or every read in an outage would wait twice. */
     private static final Duration REST = Duration.ofSeconds(5);
 
@@ -167,7 +170,7 @@ public final class RollReader {
                 return;
             } else if (failed == order.size()
                     || links.isClosed()
-                    || triedNs >= (failed > 0 && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST).toNanos()) {
+                    || triedNs >= longest().toNanos()) {
                 restUntilNs = System.nanoTime() + Math.max(REST.toNanos(), 2 * triedNs);
                 result.complete(Optional.empty());
                 return;
@@ -178,13 +181,20 @@ public final class RollReader {
             timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessSlow);
         }
 
+        private Duration longest() {
+            if (links.routes().isSlow()) {
+                return LONGEST_IN_A_RUSH;
+            }
+            return failed > 0 && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST;
+        }
+
         private void widenUnlessSlow() {
             boolean isArriving = links.isReceivingFromAny(order.subList(0, asked));
             if (isArriving
                     && holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
                             .isPresent()) {
                 timer = links.loop().after(LONGEST.toNanos(), this::widen);
-            } else if (isSlow || isArriving || asked >= ASKED_SOON) {
+            } else if (isSlow || links.routes().isSlow() || isArriving || asked >= ASKED_SOON) {
                 timer = links.loop().after(BUSY_PATIENCE.minus(PATIENCE).toNanos(), this::widen);
             } else {
                 widen();

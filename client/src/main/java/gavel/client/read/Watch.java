@@ -113,7 +113,7 @@ public final class Watch implements AutoCloseable {
     private void begin(RollReader.@Nullable Holder holder) {
         if (closed || links.isClosed()) {
             return;
-        } else if (holder == null) {
+        } else if (holder == null || links.routes().isSlow()) {
             beginLater();
             return;
         }
@@ -176,7 +176,8 @@ public final class Watch implements AutoCloseable {
         private void look() {
             Moment now = Moment.now();
             Duration allowed = Limits.PUSH.plus(SLACK);
-            if (now.stopwatchNs() - throughNs > allowed.toNanos() || !asked.runsTo(now)) {
+            boolean isOld = now.stopwatchNs() - throughNs > allowed.toNanos();
+            if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
                 var _ = links.loop().after(LOOK.toNanos(), this::look);

@@ -28,10 +28,10 @@ record Extracts(Trader trader) {
      * @param isPushed whether it came unasked
      */
     record Shown(Extract extract, RollQuestion question, boolean isPushed) {
+        /** Whether it covers that auction, and leaves nothing to a search in any. */
         boolean hasAllOf(Digest auction) {
-            return extract.holding(auction)
-                    .filter(it -> question.wants(it.cursor()))
-                    .isPresent();
+            return extract.holding(auction).isPresent()
+                    && extract.holdings().stream().allMatch(it -> question.wants(it.cursor()));
         }
     }
 

@@ -164,7 +164,8 @@ final class Survey {
     Optional<Reading> since(Moment given) {
         return trader.ahead
                 .getAndSet(Optional.empty())
-                .filter(it -> it.serves(given, auction))
+                .filter(it -> it.serves(given, auction)
+                        && trader.catalogue.lineage(auction).size() == 1)
                 .map(it -> take(Optional.of(it.shown())));
     }
 
