@@ -40,7 +40,7 @@ The second row was tried first. It is worse than the old rule on machines with l
 - Each opener keeps one quorum, so its chunks have the same blinds, and their keys are checked together under short weights: 7.5 µs a head became 6.0 with AVX2. The quorums are spread with a stride. Neighbours on a circle piled up on the same validators when some were gone.
 - Combinations that wait are verified in one product and one batch of signatures: 584 µs a chunk became 283, for eight at once with AVX2. Each is verified alone only if the batch fails.
 - Releases are combined first, and verified one by one only if the blind is wrong.
-- `Chain` follows the links of several sets in the lanes of a vector. `benchmarks/LinkSpeed.java` shows no gain on the standard day, where a validator takes about 440 ms either way and 190 of it is hashing. A day of large books has not been measured.
+- `Chain` follows the links of several sets in the lanes of a vector. `benchmarks/LinkSpeed.java` shows no gain on the standard day, where a validator takes about 440 ms either way and 190 of it is hashing. In `benchmarks/SetSpeed.java`, 210,000 rows of books take 48 ms instead of 54 with AVX2, and 32 instead of 48 with AVX-512, at best of 30 passes. A whole day of books has not been measured.
 
 `CloseSpeed` on a quiet machine with AVX2 gave these times to results in three runs each. The later commit also has the [flat table](one-table.md), and lacks the batched combinations.
 
@@ -65,7 +65,7 @@ Validators sign the root of a tree of winners beside the result, and `Trader.awa
 The tree is kept only in memory, and is not built above 2.5 million rows of divisible lots. The client then reads the whole result, as before.
 
 With seven validators on one machine, every trader of a small real day had its awards 0.46 s after the result. With two validators silent it took 8.2 s, because a held request cannot be told from a lost one.
-A validator now says at once that it holds the request, and a client that has not heard so in 400 ms asks another. That has not been measured. It does not move on while the whole cluster is slow, and it backs off after four failures, because on a cluster that had fallen behind the wait for awards was itself a storm of dials.
+A validator now says at once that it holds the request, and a client that has not heard so in 400 ms asks another. In one smaller run with two silent, all 200 accounts then had their awards 0.23 s after the result, but the result itself took 3.9 s, which gave them time to move. A client does not move on while the whole cluster is slow, and it backs off after four failures, because on a cluster that had fallen behind the wait for awards was itself a storm of dials.
 
 ## The warm-up
 
