@@ -40,7 +40,8 @@ The standby that was kept does no arithmetic. It does not even hash the entries,
 
 - **Its refusal rides.** A declined standby is answered only with the connection's next packet. With no answer at all, a client could never say that a refused bid was not taken. It pings for the answer only when a refusal waits for it.
 - **A burst's standbys go after its first notice,** and only if that came within 100 ms. So they delay no entry, and never double the load on a slow line.
-- **Waves end 91 s before the close,** and not 10. They add 14 ms to the median, and 20 to the tail. An owner that waits for a wave still ticks, so the standby works either way.
+- **Waves stay until 10 s before the close.** They add 14 ms to the median and 20 to the tail, so 94768d41 ended them at 91 s. But [on separate machines](#on-separate-machines) the worst second is the last, by far, and without
+  them each validator needs a tenth of a core more all through the rush. An owner that waits for a wave still ticks, so the standby works either way.
 - **Under loss 2.7% of bids are in two lanes,** because an owner whose link to the standby is held up seems to lag.
 
 Not built: a standby that looks the entry up, and takes it if no lane has it. It would catch a lost request 13 ms sooner than the client's own timer, and would double the entries whenever queues are long.
@@ -53,14 +54,15 @@ The first notice now carries the wait that the validator expects, and a bit for 
 | before | now |
 | --- | --- |
 | further notices at 80 and 130 ms, which most bids of the peak got | one when the wait passes 1.4 times what was told, and 100 ms, and again whenever it has doubled |
-| four copies at 290 ms | none until 1.5 times the wait that was told, up to 1 s, but always 280 ms or more before the close |
+| four copies at 290 ms | none until 1.5 times the wait that was told, up to 1 s or half of the time that was left |
 | a first request is refused if receipts take over 120 ms | in the rush, only if they take over 560 |
 | a late notice pings four connections | while receipts take over 65 ms, it sends one copy, 25 ms later |
 | each client finds each dead or starved validator by itself | it keeps away from those that were named, for 20 s |
 | after the close a held bid asks another validator every 0.5 s | the wait doubles with each that holds it |
 
-**The price is paid against liars.** Six that sit on bids and tell of a long wait hold one for up to 1.1 s, where it was 0.4, though never past the close. No cheap evidence of a slow cluster is beyond a liar's reach: it can
+**The price is paid against liars.** Six that sit on bids and tell of a long wait hold one for up to 1.1 s, where it was 0.4, and never for over half of the time that it had. No cheap evidence of a slow cluster is beyond a liar's reach: it can
 make its own lane's receipts as slow as it likes. A real collapse of honest machines weighed more.
+The first form let the wait run until two calm receipts before the close. On loopback that is 60 ms, and `RehearsalTest`'s sitters then cost 7 bids.
 
 ### Two starved survivors
 

@@ -24,8 +24,8 @@ public enum Timer {
     TICK_PATIENCE(ofMillis(30)),
     /** Its further wait for the slowest peers. */
     TICK_GATHERING(ofMillis(2)),
-    /** Until so long before the close, an owner proposes only in every third tick. A wave would add a tick to the rush's waits. */
-    WAVES_END(ofSeconds(91)),
+    /** Until so long before the close, an owner proposes only in every third tick. */
+    WAVES_END(ofSeconds(10)),
     /** The longest wait for the clock to reach an aim. By then the batch's record will have come. */
     AIM_WAIT(ofMillis(30)),
     /**
