@@ -1,4 +1,5 @@
 package gavel.protocol.table;
+import java.util.stream.IntStream;
 
 import static gavel.protocol.table.EntryTable.NONE;
 import static gavel.protocol.table.EntryTable.NO_LOT;
@@ -25,6 +26,11 @@ public final class Sweeps {
     /** By key, lot and date. There may be millions, so each is only its row. */
     private final int[] rows;
 
+    /** Each key and lot once, in order, and where its sweeps end in the rows. */
+    private final long[] reaches;
+
+    private final int[] ends;
+
     /** It keeps the array. */
     public Sweeps(EntryTable table, int[] rows) {
         this.table = table;
@@ -34,9 +40,18 @@ public final class Sweeps {
                 2 + Precedence.DIGITS,
                 this::digit,
                 (one, other) -> reach(one) != reach(other) ? reach(one) < reach(other) : table.overrides(other, one));
-        Arrays.stream(rows).map(table::key).forEach(keys::set);
+        this.ends = IntStream.rangeClosed(1, rows.length)
+                .filter(at -> at == rows.length || reach(rows[at]) != reach(rows[at - 1]))
+                .toArray();
+        this.reaches = Arrays.stream(ends).mapToLong(end -> reach(rows[end - 1])).toArray();
+        for (long reach : reaches) {
+            int key = (int) (reach >>> Integer.SIZE);
+            keys.set(key);
+            if ((int) reach != NO_LOT) {
+                sweepersOfLots.set(key);
+            }
+        }
         Arrays.stream(rows).filter(table::isCommit).map(table::set).forEach(books::set);
-        Arrays.stream(rows).filter(table::isWithdrawal).map(table::key).forEach(sweepersOfLots::set);
         this.bookBefore = new int[books.length()];
         Arrays.stream(rows)
                 .filter(table::isCommit)
@@ -49,7 +64,9 @@ public final class Sweeps {
 
     /** Whether a later sweep reaches the row. A plain bid has no date, and is spared. */
     public boolean ends(int row) {
-        return keys.get(table.key(row)) && table.revision(row) > 0 && anyBetween(row, Long.MAX_VALUE, 0);
+        return keys.get(table.key(row))
+                && table.revision(row) > 0
+                && (isAbove(latest(reach(table.key(row), NO_LOT)), row) || isAbove(latest(reach(row)), row));
     }
 
     /** Whether a sweep came between these two entries of one line, so that the upper replaces nothing. */
@@ -59,7 +76,10 @@ public final class Sweeps {
             int before = bookBefore[table.set(upper)];
             return before != NONE && table.set(before) != table.set(lower) && isAbove(before, lower);
         }
-        return keys.get(table.key(upper)) && anyBetween(lower, table.revision(upper), table.tag(upper));
+        int key = table.key(upper);
+        return keys.get(key)
+                && (isAbove(lastBefore(key, NO_LOT, table.date(upper)), lower)
+                        || isAbove(lastBefore(key, table.lot(upper), table.date(upper)), lower));
     }
 
     public boolean isInABook(int row) {
@@ -71,30 +91,32 @@ public final class Sweeps {
         return lastBefore(reach(key, lot), date.revision(), date.tag());
     }
 
-    private boolean anyBetween(int row, long revision, long tag) {
-        return isAbove(lastBefore(reach(table.key(row), NO_LOT), revision, tag), row)
-                || (sweepersOfLots.get(table.key(row)) && isAbove(lastBefore(reach(row), revision, tag), row));
-    }
-
     private boolean isAbove(int sweep, int row) {
         return sweep != NONE
                 && Precedence.isLater(table.revision(sweep), table.tag(sweep), table.revision(row), table.tag(row));
     }
 
+    private int latest(long reach) {
+        int at = Arrays.binarySearch(reaches, reach);
+        return at < 0 ? NONE : rows[ends[at] - 1];
+    }
+
     private int lastBefore(long reach, long revision, long tag) {
-        int low = 0;
-        for (int high = rows.length; low < high; ) {
+        int at = Arrays.binarySearch(reaches, reach);
+        if (at < 0) {
+            return NONE;
+        }
+        int first = at == 0 ? 0 : ends[at - 1];
+        int low = first;
+        for (int high = ends[at]; low < high; ) {
             int middle = (low + high) >>> 1;
-            int sweep = rows[middle];
-            if (reach(sweep) != reach
-                    ? reach(sweep) < reach
-                    : Precedence.isLater(revision, tag, table.revision(sweep), table.tag(sweep))) {
+            if (Precedence.isLater(revision, tag, table.revision(rows[middle]), table.tag(rows[middle]))) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return low > 0 && reach(rows[low - 1]) == reach ? rows[low - 1] : NONE;
+        return low > first ? rows[low - 1] : NONE;
     }
 
     private int digit(int row, int place) {

@@ -45,7 +45,7 @@ public final class TallyTiming {
     private static final int BATCHES_PER_JOB = 200;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** What turns each slot's made-up entry into a member or a commit. */
+    /** What turns each slot's made-up entry into a member, a commit or a sweep. */
     private static final Map<Digest, Consumer<ByteBuffer>> SET_FIELDS = new HashMap<>();
 
     private enum Shape {
@@ -62,7 +62,10 @@ public final class TallyTiming {
         /** Ten desks that send books of 10,000, again and again. The close leaves each one's last uncommitted. */
         BOOKS,
         /** What liars could file: one line, in no order. */
-        ONE_LINE
+        ONE_LINE,
+
+        /** One account's bids on every lot, and as many sweeps, in no order. */
+        SWEEPS
     }
 
     private TallyTiming() {}
@@ -85,7 +88,11 @@ public final class TallyTiming {
                         .toList(),
                 LongStream.generate(() -> fundsCents).limit(ACCOUNTS).toArray(),
                 MadeUpDay.Release.V6);
-        List<Entry> entries = shape == Shape.BOOKS ? books(random) : entries(shape, random);
+        List<Entry> entries = switch (shape) {
+            case BOOKS -> books(random);
+            case SWEEPS -> sweeps(random);
+            default -> entries(shape, random);
+        };
         if (divisible) {
             entries.forEach(entry -> day.megawatts.put(entry.slot(), 1 + random.nextInt(4)));
         }
@@ -165,6 +172,17 @@ public final class TallyTiming {
                 Entry earlier = entries.get(random.nextInt(entries.size()));
                 entries.add(bid(earlier.account(), earlier.lot(), earlier.replaces(), revision, random));
             }
+        }
+        return entries;
+    }
+
+    private static List<Entry> sweeps(RandomGenerator random) {
+        List<Entry> entries = new ArrayList<>();
+        while (entries.size() < BIDS) {
+            Optional<Digest> line = Optional.of(new Digest(0, 1 + entries.size(), 0, 0));
+            entries.add(bid(0, random.nextInt(LOTS), line, Revision.LEAST + random.nextInt(BIDS), random));
+            entries.add(new Entry(0, random.nextInt(LOTS), 0, 0, line, Revision.LEAST + random.nextInt(BIDS), true, true, MadeUpDay.slot(random)));
+            SET_FIELDS.put(entries.getLast().slot(), bytes -> bytes.put(Entries.KIND_AT, (byte) 18));
         }
         return entries;
     }
