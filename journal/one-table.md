@@ -20,14 +20,25 @@ those numbers. One writer fills the table and the book under the book's lock, 64
   `LotHistory` about the few keys that use either. That replaced a second, incremental statement of those rules. It costs such a key with over 1,024 entries its exact funds until the close.
 - **A sweep is judged row by row.** Whether it ends a bid, or parts two entries of a line, depends only on their dates. The first is one pass over the lines' tops. The second is left to the threads that make the pages.
 
-@@FIGURES@@
+## What each change gained
+
+`benchmarks/FilingSpeed.java`, with 1.5 million entries, times the table, the book and the register together.
+
+| | ns an entry | bytes an entry |
+| --- | --- | --- |
+| 3a8ab191 | 2,800 to 4,400 | 256 to 298 |
+| plain rows (f2292ba1) | 1,700 to 2,300 | the same |
+| one table (802a77b3) | 1,200 to 1,600 | 173 to 209 |
+| a row, a key and a key's sums in one cache line each (c30235e4) | 1,040 to 1,500 | 203 with a fifth of changes |
+
+`PagedRows.set` had taken a lock for each word, so that the core could move an idle table's pages while a worker wrote it. Each table's owner now tells `HeapSpace` when no other thread can be writing.
 
 ## What was tried and dropped
 
 | idea | what was found |
 | --- | --- |
 | **The result does not wait for the book** | Once the book needed no lookups it was a quarter of the filing, about 0.4 of a restart's 30 core-seconds. Booking later needs a second mark for every reader of the book. Not built |
-| **Rows in blocks by lot** (598d3dc7, reverted in ac8567fe) | I guessed that pages were slow because a lot's rows are scattered. The figures are above |
+| **Rows in blocks by lot** (598d3dc7, reverted in ac8567fe) | I guessed that pages were slow because a lot's rows are scattered. Filing rose from 1,040–1,380 ns to 1,230–1,330, and pages stayed within the noise |
 | **The leaf index in the table** | It must find a batch from its arrival, before any slot is hashed, and also rival batches that never get rows. It costs 0.19 µs and 21 bytes an entry, so it stays apart |
 | **The table of heads in the table** | Its 64 bytes are written while links are found and read once at the close, so they gain nothing from sharing a row. Only its index of keys repeats the table's, for 0.2 µs |
 | **Shorter entries between validators** | On 21 machines the tunnels took 0.58 of a core at 3.9 MB/s and 0.59 at 7.1, both with 16,000 segments a second. At 30,000 they took 0.96 at 3.8 MB/s and 0.79 at 17. Segments cost, and bytes hardly do. Not built |
@@ -75,7 +86,7 @@ The two floods are a sort, at 0.7 µs an entry at most, and the room bounds how 
 
 ## The restart
 
-@@RESTART@@
+`benchmarks/restart.py` keeps the stores of a day whose validators were killed at the close, and times their start.
 
 A profile of two validators on four cores gave each 33 to 39 core-seconds until the settlement:
 

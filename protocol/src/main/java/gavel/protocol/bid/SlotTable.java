@@ -85,7 +85,14 @@ public final class SlotTable {
         for (int at = from; at < to; at++) {
             sum += numbers[at] == ABSENT ? 0 : rows.get(numbers[at], 0);
         }
-        prefetched = sum;
+        keep(sum);
+    }
+
+    /** Stops the compiler from dropping the reads that went into the sum. A write each time would take this object out of other threads' caches. */
+    public void keep(long sum) {
+        if (sum == salt) {
+            prefetched = sum;
+        }
     }
 
     /** For a table of keys. */

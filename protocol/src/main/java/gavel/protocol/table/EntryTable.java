@@ -72,9 +72,6 @@ public final class EntryTable {
     private final PagedRows.Overflow overflow;
     private boolean isWhole;
 
-    @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values go nowhere.
-    private long prefetched;
-
     /** @param salt secret from bidders. It changes no outcome */
     public EntryTable(long salt, PagedRows.Overflow overflow) {
         this.salt = salt;
@@ -212,7 +209,7 @@ public final class EntryTable {
         for (int row : some) {
             sum += row == NONE ? 0 : details.get(row, REVISION);
         }
-        prefetched = sum;
+        rows.keep(sum);
     }
 
     public Digest slot(int row) {

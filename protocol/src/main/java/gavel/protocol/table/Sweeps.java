@@ -1,5 +1,4 @@
 package gavel.protocol.table;
-import java.util.stream.IntStream;
 
 import static gavel.protocol.table.EntryTable.NONE;
 import static gavel.protocol.table.EntryTable.NO_LOT;
@@ -7,6 +6,7 @@ import static gavel.protocol.table.EntryTable.NO_LOT;
 import gavel.protocol.bid.Precedence;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The sweeps that count: withdrawals of whole lots, and the commits of books. What they do to an entry depends on its own date alone,
@@ -43,7 +43,8 @@ public final class Sweeps {
         this.ends = IntStream.rangeClosed(1, rows.length)
                 .filter(at -> at == rows.length || reach(rows[at]) != reach(rows[at - 1]))
                 .toArray();
-        this.reaches = Arrays.stream(ends).mapToLong(end -> reach(rows[end - 1])).toArray();
+        this.reaches =
+                Arrays.stream(ends).mapToLong(end -> reach(rows[end - 1])).toArray();
         for (long reach : reaches) {
             int key = (int) (reach >>> Integer.SIZE);
             keys.set(key);

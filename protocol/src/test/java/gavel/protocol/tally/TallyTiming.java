@@ -181,7 +181,16 @@ public final class TallyTiming {
         while (entries.size() < BIDS) {
             Optional<Digest> line = Optional.of(new Digest(0, 1 + entries.size(), 0, 0));
             entries.add(bid(0, random.nextInt(LOTS), line, Revision.LEAST + random.nextInt(BIDS), random));
-            entries.add(new Entry(0, random.nextInt(LOTS), 0, 0, line, Revision.LEAST + random.nextInt(BIDS), true, true, MadeUpDay.slot(random)));
+            entries.add(new Entry(
+                    0,
+                    random.nextInt(LOTS),
+                    0,
+                    0,
+                    line,
+                    Revision.LEAST + random.nextInt(BIDS),
+                    true,
+                    true,
+                    MadeUpDay.slot(random)));
             SET_FIELDS.put(entries.getLast().slot(), bytes -> bytes.put(Entries.KIND_AT, (byte) 18));
         }
         return entries;
