@@ -280,3 +280,15 @@ A lane whose process keeps up now stops after 3 s without a certificate, where i
 | the rehearsal's `sit_with_notice` | its notices ask for the longest wait, and name every validator as a laggard | it is the worst that a liar can now say |
 | `LotsFileTest`'s bad quantities | the first is 1,000,001 where it was 0, and the range in the message starts at 0 | a lot may now offer 0 MW |
 | the lists of commands in `StaleAnswersTest` and `FollowingHandoversTest` | they gain `bid put` and the exchange's new commands | each must name every command. That showed a draft being made for a cluster that had handed over |
+
+## Two false alarms of the simulator
+
+Seeds 300402 and 302610 failed on 6d5956c7. Neither came from a recent change, and in neither could a bid have been lost.
+
+| invariant | change | why |
+| --- | --- | --- |
+| `certified-stays-stored` | a batch that is kept as a spare counts as stored | the eighth process had it on disk as the third rival in its place, and `BatchServer` serves spares |
+| `receipts-are-revealed` | a report counts while its disk exists, or once another process has heard it | every report had been swallowed, the clocks were set back by 9 s, and five of the six reporters lost their disks. So they rightly voted again. No process had, or could get, the old reports |
+
+If a few liars had heard those reports, the second day would have been a true loss, and the check would still show it. It needs honest clocks that are wrong, which the promises exclude, and they now name this case.
+I considered sending a report only once a quorum has stored the seal. That costs every close a round trip, to guard against what the model leaves out.

@@ -28,6 +28,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +52,7 @@ final class AckWatch {
         }
     }
 
-    private record Reported(Vote vote, Reach reach) {}
+    private record Reported(Vote vote, Reach reach, Machine author, Disk disk) {}
 
     /** A batch that was made after some receipt with this stamp could be had, and who has voted no later. */
     private record Later(long afterNs, BitSet earlyVoters) {}
@@ -82,6 +83,7 @@ final class AckWatch {
     private final Set<Claim> owed = new LinkedHashSet<>();
 
     private final Map<List<Object>, Reported> reports = new LinkedHashMap<>();
+    private final Set<List<Object>> heardReports = new HashSet<>();
     private final Map<Digest, Cut> proposed = new HashMap<>();
     private final Map<Digest, BitSet> attesters = new HashMap<>();
     private final List<Reach> attested = new ArrayList<>();
@@ -109,6 +111,15 @@ final class AckWatch {
             case CloseMessage.Sealed sealed when honest && logged == null -> onReport(from, sealed.report());
             case CloseMessage.AttestCut attest when honest -> onAttested(from, attest.statement());
             default -> {}
+        }
+    }
+
+    void heard(Machine to, BiddingMessage message) {
+        if (message instanceof CloseMessage.Sealed(var _, var report)
+                && report.vote().validator() != to.peer().validator()
+                && logged == null
+                && heardReports.add(keyOf(report))) {
+            owed.forEach(this::requireInEveryQuorum);
         }
     }
 
@@ -216,12 +227,20 @@ final class AckWatch {
                     reach(report.claims()).has(claim),
                     () -> from + " acked " + claim + " and left it out of its report");
         }
-        Vote vote = report.vote();
-        List<Object> key = List.of(vote.validator(), vote.boots(), report.claims());
-        if (!reports.containsKey(key)) {
-            reports.put(key, new Reported(vote, reach(report.claims())));
+        Reported known = reports.get(keyOf(report));
+        if (known == null || known.disk() != from.disk()) {
+            reports.put(keyOf(report), new Reported(report.vote(), reach(report.claims()), from, from.disk()));
             owed.forEach(this::requireInEveryQuorum);
         }
+    }
+
+    private static List<Object> keyOf(Report report) {
+        return List.of(report.vote().validator(), report.vote().boots(), report.claims());
+    }
+
+    /** One that nobody has heard, and whose disk is lost, can be in no cut unless it still arrives. */
+    private boolean exists(List<Object> key, Reported report) {
+        return heardReports.contains(key) || report.disk() == report.author().disk();
     }
 
     private void onAttested(Machine from, Digest statement) {
@@ -250,7 +269,9 @@ final class AckWatch {
     }
 
     private void requireInEveryQuorum(Claim claim) {
-        List<Vote> without = reports.values().stream()
+        List<Vote> without = reports.entrySet().stream()
+                .filter(report -> exists(report.getKey(), report.getValue()))
+                .map(Map.Entry::getValue)
                 .filter(report -> !report.reach().has(claim))
                 .map(Reported::vote)
                 .toList();

@@ -318,6 +318,7 @@ public final class AuctionWatch {
 
     void heard(Machine to, BiddingMessage message) {
         lanes.heard(to, message);
+        acks.get(to.peer().shard()).heard(to, message);
     }
 
     /** Whether any shard's cut is in the log. */

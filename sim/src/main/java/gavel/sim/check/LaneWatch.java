@@ -149,14 +149,19 @@ final class LaneWatch {
         certifiable.forEach((place, digest) -> {
             BatchId batch = new BatchId(place.lane(), place.number(), digest);
             List<Machine> lacking = sound.stream()
-                    .filter(it -> place.shard() == shard
-                            && new LaneStore(it.disk(), sale.id()).batch(batch).isEmpty())
+                    .filter(it -> place.shard() == shard && lacks(it, batch))
                     .toList();
             CERTIFIED_STAYS_STORED.require(
                     lacking.size() <= cluster.size() - cluster.quorum(),
                     () -> "batch %d of lane %s in %s is on none of %s"
                             .formatted(batch.number(), batch.lane(), sale, lacking));
         });
+    }
+
+    /** A spare is served like any other batch. */
+    private boolean lacks(Machine machine, BatchId batch) {
+        LaneStore disk = new LaneStore(machine.disk(), sale.id());
+        return disk.batch(batch).isEmpty() && disk.spare(batch).isEmpty();
     }
 
     /** The batches under a cut, each with the earliest stamp that the cut or a header gives it or a higher one. */
