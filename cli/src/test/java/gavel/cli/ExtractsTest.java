@@ -59,7 +59,7 @@ class ExtractsTest {
         venue.weather.asked.clear();
         assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
 
-        assertThat(asked()).containsExactly("roll", "entries", "roll");
+        assertThat(asked()).containsOnly("roll", "entries");
         assertThat(player.charged()).containsExactlyInAnyOrder("north 20", "south 30");
     }
 

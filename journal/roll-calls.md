@@ -1,0 +1,88 @@
+# One validator's answer, under a quorum's signatures
+
+## The problem
+
+In 5.0.0 a trader read its entries and the time from 14 validators, and its account and the auctions from 7. A cold command made 114 requests on 14 connections, a warm instruction 43, and an idle desk 153 a minute.
+A day on which every account read missed 50,220 timely bids. [The architecture](../docs/architecture.md#rolls) has what replaced that, and why it is safe.
+
+## Designs
+
+Only the last was built.
+
+| design | why not, or why |
+| --- | --- |
+| One roll of all accounts every 250 ms, with a frontier that validators propose in turn | A cold command's nonce waits for the next turn and then for the signatures, about 0.5 s for each of its two reads. Liars waste their turns. An idle cluster hashes 40,000 leaves for nobody. Freshness rests on stamps and clocks, in which a review had found five holes. |
+| Each signer signs its own view, and the client checks 14 paths | One round even for a busy account, but an extract of about 5.6 KB, and 14 different sets of entries to explain. |
+| A sum of hashes for each account, which needs no order | A liar's lane can add entries under any key, and so solve for a sum. The safe kinds take 2 KB for each account, or a point on the curve for each entry. |
+| Counts alone | The caller could show an entry that no lane has in place of one that it hides. |
+| **Each validator calls the roll for its own askers** | No leader and no stored state. Freshness is causal: a signer notes its tips after it has seen the salts. It costs nothing while nobody asks, and little in a small shard. But the cost of calls grows with n², which the first run showed. |
+
+The five holes became these rules, and the simulator has a planted bug for each but the fourth. All eight planted bugs are caught, seven of them within four days and one in 76.
+
+| hole | rule here |
+| --- | --- |
+| an old frontier with a fresh nonce | a signer counts to its own tips whatever the caller names, and dates its vote when the call came |
+| a command that relies on an old push | every checked command asks with a new nonce. A push is dated by its earliest signer |
+| a roll from before a revocation or a cancellation | a signer waits for the block that it is locked on, and the statement has the whole of each auction's record |
+| rolls stop when signatures go unchecked | chains take every certified entry that names the key, and the client discards forgeries (`RollLiarsTest`) |
+| a thief that goes on watching | the leaf is a function of the ledger and the key, so nothing has to end the watch |
+
+One more was found while writing the argument. A watcher took the first extract's arrival for the validators' time, so a liar that held back every push equally looked prompt. It now counts from the question.
+
+Cursors are kept in memory only. A stored one could outlast a damaged part of the folder, and would then hide an entry for good. So a cold command downloads its entries again, 14 KB for the usual 37, and past 1,024 it searches.
+The chains are an index of their own, of 48 bytes for an entry, made only once somebody asks. The table of entries has only firm batches, and a receipt comes before a batch is firm.
+
+## What it costs
+
+A profile of `benchmarks/ReadCost.java`, with four validators on four busy hyperthreads and about 64 askers in a call:
+
+| | µs |
+| --- | --- |
+| each signer, for an asker: the ledger's part on the core's thread, the chains and the leaf, decoding | 1.8, 3.4, 0.5 |
+| each signer, for a call: its signature, and the wakings of three threads | about 110, and several hundred |
+| the caller, for a question: its signature, which is now checked once for each connection | 230 |
+| the caller, for a question: the rest | about 100 |
+
+On warm connections to 7 validators a search cost 270 to 650 µs in all and took 3 to 4 ms, and an extract took 5.6 ms. So an extract is no cheaper in arithmetic for a small cluster.
+What it saves is connections and packets: one handshake of 1.6 ms in place of 14.
+
+At a round trip of 20 ms an extract takes two, or three if an asker is bidding, where a search took one. In the rush it also waits 75 ms on average for its call, and about 17 ms for ticks to ride on.
+A checked command has two reads where it had up to five in a row, so by this count it is about as quick as before on a quiet cluster, and 0.15 s slower in the rush than an unloaded 5.0.0. That was not timed.
+
+## The first run on 21 machines failed
+
+The real day missed 234,090 bids. Against the bare day each validator had 1.1 more cores and 13,000 more segments a second from the first minute, and 0.3 of those cores were workers.
+I had guessed 100 µs for a call and thought 25 calls a second from each validator cheap. With second rounds that is about 900 signatures and 1,800 messages a second at every validator, and a segment costs 22 µs there.
+Then, once answers were slow, readers asked 8 validators within 750 ms and turned to a quorum after 3 s, which kept the cluster down.
+
+| change | by count |
+| --- | --- |
+| a call every 150 ms under load, where it was 40 | 140 calls a second in the shard, where there were 525 |
+| a push's first round only takes notes | half the work for pushes |
+| calls and votes ride on ticks, near a close too | no packets of their own |
+| a push every 12 s, where it was 7 or 4, and 25 changes a second for each validator's desks in the rush | 220 pushes a second at each validator, where there were about 550 |
+| the extract that chooses the auction is the command's read too, and a command keeps one connection | 2 extracts and 1 connection, where there were 4 and 2.3 |
+| no question for the receipt of an entry that the extract lacks | overlapping commands no longer dial 7 |
+| a desk starts with one extract, takes its funds from pushes, and waits for the end there | it made 31 requests on 9 connections before the bidding |
+| one more validator at a time, 1.5 s apart once one is busy, and a quorum only after 9 s, or 25 s in a slow rush | a reader's traffic falls as answers slow |
+
+They went in together, so no gain was measured alone. If calls still cost too much, validators should share them: each would send its askers to one caller for that moment, which makes the cost linear in n.
+
+## What remains of the old way
+
+`EntrySearch`, `Findings`, `SlotPrefixes`, `EntryQuestion`, `CheckedAskers` and `OwnEntryRoute` stay. They serve ended auctions, whose lanes have left memory and of which a cancelled one has no agreed end.
+They also serve a folder that is thousands of entries behind and skips old books, and any reader while no roll can be made. So the source has grown by about 2,400 lines. `QuorumWatch` and the desk's glances are gone.
+
+After a settlement each open desk still searches its entries once, at 14 validators.
+
+## TypeScript
+
+It reads the time, the auction and up to 4,096 entries by an extract, and has no watch. A large book's time was in the curve arithmetic, which now runs in libsodium's WebAssembly. The pages do not load that.
+
+| for each row, processor time on a busy machine | noble | libsodium |
+| --- | --- | --- |
+| sealing | 2.8 ms | 0.82 ms |
+| checking and reading back | 2.4 ms | 0.38 ms |
+
+`web/scripts/measure-book.ts`, with four validators on the same four busy cores, sealed 10,000 rows in 6.4 s, placed them in 4.1 s and listed them in 5.9 s, in one run. The targets of 5 s were missed.
+A row takes five multiplications and a signature, which are 0.43 ms at best, so sealing alone needs 4.3 s on one thread. Three of the five have a fixed base for which libsodium keeps no table. Going further takes workers, or our own kernel.
