@@ -61,6 +61,7 @@ Then, once answers were slow, readers asked 8 validators within 750 ms and turne
 | a push's first round only takes notes | half the work for pushes |
 | calls and votes ride on ticks, near a close too | no packets of their own |
 | a push every 12 s, where it was 7 or 4, and 25 changes a second for each validator's desks in the rush | 220 pushes a second at each validator, where there were about 550 |
+| none for programs from 15 s before a close until 8 s after | about 70 then |
 | the extract that chooses the auction is the command's read too, and a command keeps one connection | 2 extracts and 1 connection, where there were 4 and 2.3 |
 | no question for the receipt of an entry that the extract lacks | overlapping commands no longer dial 7 |
 | a desk starts with one extract, takes its funds from pushes, and waits for the end there | it made 31 requests on 9 connections before the bidding |

@@ -203,7 +203,9 @@ class StaleAnswersTest {
                 "/api/answers/{ticket}",
                 "/api/answers/{ticket}/drop",
                 "/api/waiting"));
-        Stream.of("listing", "awards", "end", "pulse", "put").map(prefix::concat).forEach(covered::add);
+        Stream.of("listing", "awards", "end", "pulse", "put")
+                .map(prefix::concat)
+                .forEach(covered::add);
         assertThat(new YAMLMapper()
                         .readTree(new File("../docs/desk-api.yaml"))
                         .get("paths")
@@ -275,9 +277,9 @@ class StaleAnswersTest {
                 "resultFrom",
                 "lot",
                 "lots",
-"wins",
-"rows",
-"pages",
+                "wins",
+                "rows",
+                "pages",
                 "bulletin",
                 "bulletinPages",
                 "shares"));

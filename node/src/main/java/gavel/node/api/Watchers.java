@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * Pushes extracts to the connections that watch an account. A watcher has one under way at most, so when the read budget is short
@@ -32,6 +33,11 @@ final class Watchers {
     private static final Duration RUSH = Duration.ofMinutes(2);
 
     private static final int CHANGES_IN_A_RUSH = 25;
+
+    /** Around a close only pages get regular pushes. The gap is too short for a program to leave its validator, or to lose the time. */
+    private static final Duration HUSH_BEFORE = Duration.ofSeconds(15);
+
+    private static final Duration HUSH_AFTER = Duration.ofSeconds(8);
 
     /** A key's oldest watch here ends when it has more. */
     private static final int MOST_FOR_A_KEY = 16;
@@ -59,10 +65,11 @@ final class Watchers {
         }
 
         /** A busy account is served before it lacks more than an extract has, or it would have to ask a quorum. */
-        boolean isDue(Seen now) {
+        boolean isDue(Seen now, boolean isHushed) {
             return now.entries() - pushed.entries() >= Limits.OWN_ENTRIES / 4
-                    || now.atNs() - pushed.atNs()
-                            >= Limits.PUSH.minus(SCAN.multipliedBy(2)).toNanos();
+                    || ((prompt || !isHushed)
+                            && now.atNs() - pushed.atNs()
+                                    >= Limits.PUSH.minus(SCAN.multipliedBy(2)).toNanos());
         }
 
         boolean hasNews(Seen now) {
@@ -137,7 +144,8 @@ final class Watchers {
             rolls.refresh();
             long height = backend.ledger().height();
             int changes = isRush() ? CHANGES_IN_A_RUSH : RollMessage.MOST_ASKERS;
-            Runnable scan = self.liveness().hasQuorum() ? () -> scan(height, changes) : this::endPromptOnes;
+            boolean isHushed = isHushed();
+            Runnable scan = self.liveness().hasQuorum() ? () -> scan(height, changes, isHushed) : this::endPromptOnes;
             if (!pushes.offer(this, 0, scan)) {
                 planScan();
             }
@@ -149,6 +157,13 @@ final class Watchers {
         return backend.ledger().unsettled().stream().anyMatch(it -> it.listing().closeNs() < soonNs);
     }
 
+    private boolean isHushed() {
+        long nowNs = backend.validator().self().host().wallNs();
+        return Stream.concat(backend.ledger().unsettled().stream(), backend.ledger().lastSettled().stream())
+                .mapToLong(it -> it.listing().closeNs() - nowNs)
+                .anyMatch(leftNs -> leftNs < HUSH_BEFORE.toNanos() && leftNs > -HUSH_AFTER.toNanos());
+    }
+
     /** A page is to show at once that there is no quorum, unless another validator has one. */
     private void endPromptOnes() {
         watchers.values().stream().filter(watcher -> watcher.prompt).forEach(watcher -> {
@@ -158,7 +173,7 @@ final class Watchers {
         backend.onCore(this::planScan);
     }
 
-    private void scan(long height, int mostChanges) {
+    private void scan(long height, int mostChanges, boolean isHushed) {
         if (watchers.isEmpty()) {
             scanning.set(false);
             return;
@@ -169,7 +184,7 @@ final class Watchers {
         List<Map.Entry<Watcher, Seen>> changed = new ArrayList<>();
         for (Watcher watcher : watchers.values()) {
             Seen seen = new Seen(nowNs, height, rolls.entriesOf(watcher.key));
-            if (!watcher.underWay && watcher.isDue(seen)) {
+            if (!watcher.underWay && watcher.isDue(seen, isHushed)) {
                 asks.add(ask(watcher, seen));
             } else if (!watcher.underWay && watcher.hasNews(seen)) {
                 changed.add(Map.entry(watcher, seen));
