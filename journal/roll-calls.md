@@ -28,6 +28,7 @@ The five holes became these rules, and the simulator has a planted bug for each 
 | a thief that goes on watching | the leaf is a function of the ledger and the key, so nothing has to end the watch |
 
 One more was found while writing the argument. A watcher took the first extract's arrival for the validators' time, so a liar that held back every push equally looked prompt. It now counts from the question.
+A second reader found another: an old push verifies again, and could put old funds and keys back in the folder, and so keep its bids out. A push is now dated by its own votes, and never writes the admissions.
 
 Cursors are kept in memory only. A stored one could outlast a damaged part of the folder, and would then hide an entry for good. So a cold command downloads its entries again, 14 KB for the usual 37, and past 1,024 it searches.
 The chains are an index of their own, of 48 bytes for an entry, made only once somebody asks. The table of entries has only firm batches, and a receipt comes before a batch is firm.

@@ -114,6 +114,24 @@ class RollLiarsTest {
     }
 
     @Test
+    void aWatchLeavesAValidatorThatPushesAnOldExtractAgain() throws Exception {
+        servers.script = onWatch(asked -> {
+            List<Long> later = now(0).stream().map(ns -> ns + 10_000_000_000L).toList();
+            Extract old = extract(question(asked), 0, asked.turn() == 0 ? FALSE : TRUE, now(0));
+            push(asked, old);
+            if (asked.turn() == 0) {
+                push(asked, extract(question(asked), 1, TRUE, later));
+                push(asked, old);
+            }
+        });
+        try (Watch _ = watch()) {
+            assertThat(List.of(kept.take(), kept.take(), kept.take()))
+                    .extracting(Extract::schedule)
+                    .containsExactly(FALSE, TRUE, TRUE);
+        }
+    }
+
+    @Test
     void aPushThatWasHeldBackIsNotCurrentThoughLiarsDateItAhead() throws Exception {
         servers.script = onWatch(asked -> {
             Extract first = extract(question(asked), 0, TRUE, now(HOUR_NS));

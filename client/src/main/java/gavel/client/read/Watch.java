@@ -1,6 +1,7 @@
 package gavel.client.read;
 
 import gavel.client.Client;
+import gavel.client.Reader;
 import gavel.client.clock.Moment;
 import gavel.client.net.Call;
 import gavel.client.net.Link;
@@ -215,10 +216,13 @@ public final class Watch implements AutoCloseable {
                 client.clock().carried().hear(passedNs, came.minus(PROMPT));
             }
             aheadNs = OptionalLong.of(Math.max(sentNs, aheadNs.getAsLong()));
-            throughNs = Math.max(throughNs, Math.clamp(extract.throughNs(), 0, passedNs) - aheadNs.getAsLong());
+            long ownNs = Math.clamp(extract.throughNs(), 0, passedNs) - aheadNs.getAsLong();
+            // An old push verifies again. Liars among the signers can date a new one back only a little.
+            Reader.verified(extract, !hasPushed || throughNs - ownNs < LATE.toNanos());
+            throughNs = Math.max(throughNs, ownNs);
 
             verified = Optional.of(
-                    new Pushed(validator, extract, came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
+                    new Pushed(validator, extract, came.minus(Duration.ofNanos(came.stopwatchNs() - ownNs))));
             Optional<Pushed> pushed = verified;
             hasPushed = true;
             if (!closed && !keeper.keep(extract, moved)) {

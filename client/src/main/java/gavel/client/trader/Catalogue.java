@@ -161,6 +161,11 @@ final class Catalogue {
         var _ = journal.flush();
     }
 
+    /** Whether it has just these admissions. */
+    boolean has(AccountInfo account) {
+        return admitted().equals(new Fact.Admitted(account.balance().deposit(), account.admissions()));
+    }
+
     synchronized void hear(AccountInfo account) {
         Fact.Admitted news = new Fact.Admitted(account.balance().deposit(), account.admissions());
         catchUp();

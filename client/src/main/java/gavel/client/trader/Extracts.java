@@ -97,16 +97,29 @@ record Extracts(Trader trader) {
         return new RollReader.Holder(trader.name(), trader.keys.likeliest(), known, mostEntries);
     }
 
+    /**
+     * Like {@link #hear}. But a push may have been held back, and be older than what any process has put in the folder. Auctions only
+     * go forward there and admissions do not, so if those differ it asks anew.
+     */
+    boolean hearPushed(Extract extract) {
+        return hearAuctions(extract)
+                .filter(account -> trader.catalogue.has(account) || read(0).isPresent())
+                .isPresent();
+    }
+
     /** Says whether it shows the account, and the catalogue now has every auction. */
-    boolean hear(Extract extract) {
+    private boolean hear(Extract extract) {
+        Optional<AccountInfo> account = hearAuctions(extract);
+        account.ifPresent(trader.catalogue::hear);
+        return account.isPresent();
+    }
+
+    private Optional<AccountInfo> hearAuctions(Extract extract) {
         Optional<AccountInfo> account = extract.own()
                 .map(Own::account)
-                .filter(info -> info.balance().account().equals(trader.name()));
-        if (account.isEmpty() || !trader.catalogue.hear(extract.schedule())) {
-            return false;
-        }
-        trader.catalogue.hear(account.get());
+                .filter(info -> info.balance().account().equals(trader.name()))
+                .filter(_ -> trader.catalogue.hear(extract.schedule()));
         trader.letGoOfPast();
-        return true;
+        return account;
     }
 }

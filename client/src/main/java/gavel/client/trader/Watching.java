@@ -34,7 +34,7 @@ final class Watching implements Watch.Keeper {
 
         // Otherwise a quorum says why the key is refused, or lists the auctions that the folder has missed.
         Optional<Extracts.Shown> shown = Optional.of(new Extracts.Shown(extract, question, true))
-                .filter(_ -> new Extracts(trader).hear(extract));
+                .filter(_ -> new Extracts(trader).hearPushed(extract));
         if (shown.isEmpty()) {
             var _ = trader.auctions();
         }
