@@ -1,4 +1,4 @@
-# Prometheus alerting rules for validators that are scraped as the job "gavel".
+# Prometheus alerting rules for validators that are scraped as the job "gavel", and for gavel exchange run as "gavel-exchange".
 groups:
   - name: gavel
     rules:
@@ -45,3 +45,61 @@ groups:
         expr: increase(gavel_peer_malformed_total[10m]) > 0
         labels: { severity: ticket }
         annotations: { summary: "A peer sent {{ $labels.instance }} what no honest one sends. The log names it." }
+  - name: gavel-exchange
+    rules:
+      - alert: GavelExchangeDown
+        expr: up{job="gavel-exchange"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "gavel exchange run does not answer at {{ $labels.instance }}." }
+      - alert: GavelExchangeStuck
+        expr: time() - gavel_exchange_round_timestamp_seconds > 600
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has finished no round for ten minutes. Restart it." }
+      - alert: GavelExchangeCutOff
+        expr: gavel_exchange_cluster_unreachable > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No quorum answers {{ $labels.instance }}." }
+      - alert: GavelExchangeFileMissing
+        expr: gavel_exchange_files_missing > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A day's capacity file has not come. The log of {{ $labels.instance }} names it." }
+      - alert: GavelExchangeFileUnheeded
+        expr: gavel_exchange_files_unheeded > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A capacity file in the inbox of {{ $labels.instance }} differs from its open auction. Amend that." }
+      - alert: GavelExchangeNotListed
+        expr: gavel_exchange_days_unlisted > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A day's auction is not listed. The log of {{ $labels.instance }} says why." }
+      - alert: GavelExchangeSpareLost
+        expr: gavel_exchange_validators_unready > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "A validator is not ready, as {{ $labels.instance }} sees it. gavel exchange ready names it." }
+      - alert: GavelExchangeNoSpare
+        expr: gavel_exchange_validators_spare < 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "No validator is to spare, as {{ $labels.instance }} sees it." }
+      - alert: GavelExchangeResultLate
+        expr: gavel_exchange_result_overdue_seconds > 30
+        labels: { severity: page }
+        annotations: { summary: "An auction has no result 30 s after its close, as {{ $labels.instance }} sees it." }
+      - alert: GavelExchangeStepFailing
+        expr: gavel_exchange_steps_failing > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot publish or audit a result. Its log says why." }
+      - alert: GavelExchangeUnfinished
+        expr: gavel_exchange_unfinished_seconds > 1800
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has not published and audited an auction half an hour after its close." }
+      - alert: GavelExchangeAuditFailed
+        expr: gavel_exchange_audits_failed > 0
+        labels: { severity: page }
+        annotations: { summary: "An audit did not pass. {{ $labels.instance }} has the report in its folder audits." }

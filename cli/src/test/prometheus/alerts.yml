@@ -74,3 +74,90 @@ tests:
         exp_alerts:
           - exp_labels: { job: gavel, instance: bad, severity: ticket }
             exp_annotations: { summary: "A peer sent bad what no honest one sends. The log names it." }
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="gavel-exchange",instance="bad"}', values: 0x30 }
+      - { series: 'up{job="gavel-exchange",instance="good"}', values: 1x30 }
+      - { series: 'gavel_exchange_round_timestamp_seconds{job="gavel-exchange",instance="bad"}', values: 599x30 }
+      - { series: 'gavel_exchange_round_timestamp_seconds{job="gavel-exchange",instance="good"}', values: 600x30 }
+      - { series: 'gavel_exchange_cluster_unreachable{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_cluster_unreachable{job="gavel-exchange",instance="good"}', values: 0x30 }
+      - { series: 'gavel_exchange_files_missing{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_files_missing{job="gavel-exchange",instance="good"}', values: 0x30 }
+      - { series: 'gavel_exchange_files_unheeded{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_files_unheeded{job="gavel-exchange",instance="good"}', values: 0x30 }
+      - { series: 'gavel_exchange_days_unlisted{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_days_unlisted{job="gavel-exchange",instance="good"}', values: 0x30 }
+      - { series: 'gavel_exchange_validators_unready{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_validators_unready{job="gavel-exchange",instance="good"}', values: 0x30 }
+      - { series: 'gavel_exchange_validators_spare{job="gavel-exchange",instance="bad"}', values: 0x30 }
+      - { series: 'gavel_exchange_validators_spare{job="gavel-exchange",instance="good"}', values: 1x30 }
+      - { series: 'gavel_exchange_result_overdue_seconds{job="gavel-exchange",instance="bad"}', values: 31x30 }
+      - { series: 'gavel_exchange_result_overdue_seconds{job="gavel-exchange",instance="good"}', values: 30x30 }
+      - { series: 'gavel_exchange_steps_failing{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_steps_failing{job="gavel-exchange",instance="good"}', values: 0x30 }
+      - { series: 'gavel_exchange_unfinished_seconds{job="gavel-exchange",instance="bad"}', values: 1801x30 }
+      - { series: 'gavel_exchange_unfinished_seconds{job="gavel-exchange",instance="good"}', values: 1800x30 }
+      - { series: 'gavel_exchange_audits_failed{job="gavel-exchange",instance="bad"}', values: 1x30 }
+      - { series: 'gavel_exchange_audits_failed{job="gavel-exchange",instance="good"}', values: 0x30 }
+    alert_rule_test:
+      - alertname: GavelExchangeDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "gavel exchange run does not answer at bad." }
+      - alertname: GavelExchangeStuck
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "bad has finished no round for ten minutes. Restart it." }
+      - alertname: GavelExchangeCutOff
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "No quorum answers bad." }
+      - alertname: GavelExchangeFileMissing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "A day's capacity file has not come. The log of bad names it." }
+      - alertname: GavelExchangeFileUnheeded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "A capacity file in the inbox of bad differs from its open auction. Amend that." }
+      - alertname: GavelExchangeNotListed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "A day's auction is not listed. The log of bad says why." }
+      - alertname: GavelExchangeSpareLost
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: ticket }
+            exp_annotations: { summary: "A validator is not ready, as bad sees it. gavel exchange ready names it." }
+      - alertname: GavelExchangeNoSpare
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "No validator is to spare, as bad sees it." }
+      - alertname: GavelExchangeResultLate
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "An auction has no result 30 s after its close, as bad sees it." }
+      - alertname: GavelExchangeStepFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "bad cannot publish or audit a result. Its log says why." }
+      - alertname: GavelExchangeUnfinished
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: ticket }
+            exp_annotations: { summary: "bad has not published and audited an auction half an hour after its close." }
+      - alertname: GavelExchangeAuditFailed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel-exchange, instance: bad, severity: page }
+            exp_annotations: { summary: "An audit did not pass. bad has the report in its folder audits." }

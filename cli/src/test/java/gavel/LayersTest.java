@@ -35,7 +35,7 @@ class LayersTest {
             "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < .",
             "rehearsal", "files < record < workload < lies < check < load cluster traders < years < .",
             "sim", "world < cast check < .",
-            "cli", ". < audit < board < exchange < validator < rehearsal < trade < desk < .");
+            "cli", ". < audit < board < daily < exchange < validator < rehearsal < trade < desk < .");
 
     /** What only reads or finishes the data of earlier releases. It serves several layers, so it has none. */
     private static final String LEGACY = "legacy";

@@ -9,6 +9,7 @@ import gavel.client.Successors;
 import gavel.client.trader.NothingSent;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -67,6 +68,10 @@ public abstract class ClusterAction extends Action {
             var _ = CompletableFuture.runAsync(
                     client::close, CompletableFuture.delayedExecutor(Futures.PATIENCE.toSeconds(), TimeUnit.SECONDS));
         }
+    }
+
+    protected final Path clusterFile() {
+        return cluster.file();
     }
 
     /** For the reads whose answer is worth having even if it may be out of date. */

@@ -15,6 +15,10 @@ public final class ClusterOption {
             description = "The cluster file. Default: GAVEL_CLUSTER, or else cluster.json.")
     private Path file;
 
+    Path file() {
+        return file;
+    }
+
     public Cluster read() {
         return ClusterFile.read(file);
     }

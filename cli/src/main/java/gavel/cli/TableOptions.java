@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 /** The options of a command whose result is a table. */
 public final class TableOptions {
     /** Without it, Excel reads UTF-8 as the Windows code page. */
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    public static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private static final int SHOWN_SLOT_DIGITS = 12;
 

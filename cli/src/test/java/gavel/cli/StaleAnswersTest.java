@@ -158,7 +158,8 @@ class StaleAnswersTest {
                 "exchange send");
 
         // The servers have tests below, and the other two report only what is proved.
-        List<String> covered = new ArrayList<>(List.of("desk", "board", "rehearse readers", "audit handover"));
+        List<String> covered =
+                new ArrayList<>(List.of("desk", "board", "exchange run", "rehearse readers", "audit handover"));
         covered.addAll(onlyOrdering);
         doubting.forEach(line -> covered.add(Commands.of(line)));
         assertThat(covered).hasSameElementsAs(Commands.OF_THE_CLUSTER);

@@ -15,10 +15,18 @@ final class CloseTime {
 
     private CloseTime() {}
 
+    /** Such as 90s, 30m or 4h. */
+    static Duration span(String text) {
+        if (!FROM_NOW.matcher("+" + text).matches()) {
+            throw new IllegalArgumentException(Texts.quote(text) + " is not a span such as 90s, 30m or 4h");
+        }
+        return Duration.parse("PT" + text);
+    }
+
     static Instant parse(String text, Instant now) {
         Matcher span = FROM_NOW.matcher(text);
         Instant close = span.matches()
-                ? now.plus(Duration.parse("PT" + span.group(1))).truncatedTo(ChronoUnit.SECONDS)
+                ? now.plus(span(span.group(1))).truncatedTo(ChronoUnit.SECONDS)
                 : Times.parse(text).toInstant();
         if (close.isAfter(now.plus(FURTHEST)) || close.isBefore(now.minus(FURTHEST))) {
             throw new IllegalArgumentException("the close " + Texts.quote(text) + " is more than ten years off");

@@ -40,6 +40,10 @@ abstract class ExchangeAction extends ClusterAction {
         return KeyFile.read(keyFile);
     }
 
+    final Path keyFile() {
+        return keyFile;
+    }
+
     final Path besideKey(String name) {
         return keyFile.resolveSibling(name);
     }

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
             Books.Settlement.class,
             RowsCommand.class,
             DocumentsCommand.class,
+            RunCommand.class,
             ExchangeCommand.CreateKey.class,
             KeyOrders.Keys.class,
             KeyOrders.Grant.class,

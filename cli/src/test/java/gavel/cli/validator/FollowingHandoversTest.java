@@ -220,8 +220,14 @@ class FollowingHandoversTest {
                         "withdraw-lots weekly nowhere")
                 .forEach(words -> lines.add("exchange " + words + " --key @exchange.key"));
         // The servers have tests below, and the others are about the very cluster that the file names.
-        List<String> covered = new ArrayList<>(
-                List.of("desk", "board", "exchange hand-over", "audit export", "audit handover", "rehearse readers"));
+        List<String> covered = new ArrayList<>(List.of(
+                "desk",
+                "board",
+                "exchange hand-over",
+                "exchange run",
+                "audit export",
+                "audit handover",
+                "rehearse readers"));
         lines.forEach(line -> covered.add(Commands.of(line)));
         assertThat(covered).hasSameElementsAs(Commands.OF_THE_CLUSTER);
 

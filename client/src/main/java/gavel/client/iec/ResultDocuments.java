@@ -76,6 +76,12 @@ public final class ResultDocuments {
                 .orElseThrow();
     }
 
+    /** Whether documents can describe this auction. */
+    public static boolean describe(Listing listing) {
+        return listing.name().length() <= Markup.MAX_ID
+                && listing.lots().stream().allMatch(lot -> Flow.of(lot).isPresent());
+    }
+
     /** A trader's own, with a time series for each reference and border on which it won. */
     public Stream<byte[]> allocation(String account, String trader, List<Award> awards) {
         Map<Series, List<Point>> all = new TreeMap<>(ORDER);

@@ -1,0 +1,183 @@
+package gavel.cli.daily;
+
+import gavel.cli.Errors;
+import gavel.cli.Exit;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.client.Reader;
+import gavel.client.exchange.Imports;
+import gavel.client.iec.CapacityDocument;
+import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.file.Presence;
+import gavel.protocol.ledger.Stage;
+import gavel.sheet.Sheet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Lists each day's capacity file. A name that the cluster has had is never listed again, so a cancellation stands. */
+final class Lister {
+    private static final List<String> KINDS = List.of(".xml", ".csv", ".xlsx");
+
+    /** A CSV file that is still being copied would read as a shorter one. */
+    private static final Duration AT_REST = Duration.ofSeconds(3);
+
+    /** A refusal can put an order in the log, so the same files are not tried in every round. */
+    private static final Duration AFTER_A_REFUSAL = Duration.ofMinutes(2);
+
+    private record Refused(List<FileTime> modified, long retryAtNs) {}
+
+    private record Compared(FileTime modified, AuctionInfo auction, boolean differs) {}
+
+    private final Setup setup;
+    private final Reader reader;
+    private final Shelf shelf;
+    private final Log log;
+    private final Gauges gauges;
+    private final Map<Path, Refused> refused = new HashMap<>();
+    private final Map<Path, Compared> compared = new HashMap<>();
+
+    Lister(Setup setup, Reader reader, Shelf shelf, Log log, Gauges gauges) {
+        this.setup = setup;
+        this.reader = reader;
+        this.shelf = shelf;
+        this.log = log;
+        this.gauges = gauges;
+    }
+
+    /** Unless {@code isCurrent}, the auctions are those last heard, and it only looks. */
+    void round(Instant now, List<AuctionInfo> auctions, boolean isCurrent) {
+        int missing = 0;
+        int unlisted = 0;
+        int unheeded = 0;
+        for (Timetable.Day day : setup.timetable().due(now)) {
+            List<AuctionInfo> listings =
+                    auctions.stream().filter(it -> it.name().equals(day.name())).toList();
+            List<Path> files = KINDS.stream()
+                    .map(kind -> setup.inbox().resolve(day.name() + kind))
+                    .filter(Presence::exists)
+                    .toList();
+            if (!listings.isEmpty()) {
+                boolean isOpen = listings.getLast().stage() == Stage.OPEN;
+                unheeded += isOpen && files.stream().anyMatch(file -> isUnheeded(file, listings)) ? 1 : 0;
+            } else if (!Presence.exists(setup.inbox().resolve(day.name() + ".skip")) && !shelf.isDone(day.name())) {
+                missing += files.isEmpty() ? 1 : 0;
+                unlisted += isCurrent && list(day, now, files) ? 0 : 1;
+            }
+        }
+        gauges.set(Gauges.Kind.FILES_MISSING, missing);
+        gauges.set(Gauges.Kind.DAYS_UNLISTED, unlisted);
+        gauges.set(Gauges.Kind.FILES_UNHEEDED, unheeded);
+    }
+
+    private boolean list(Timetable.Day day, Instant now, List<Path> files) {
+        Path stem = setup.inbox().resolve(day.name());
+        try {
+            if (setup.timetable().isTooLate(day, now)) {
+                log.trouble(
+                        day.name(),
+                        "missed, since it is too late to list it. List it by hand, or create " + stem + ".skip");
+            } else if (files.isEmpty()) {
+                log.trouble(day.name(), "waiting for " + stem + ".xml, .csv or .xlsx");
+            } else if (files.size() > 1) {
+                log.trouble(day.name(), "not listed, since it has several files. Keep one of " + files);
+            } else if (isAtRest(files.getFirst())) {
+                return list(day, files.getFirst());
+            }
+        } catch (RuntimeException | IOException e) {
+            log.trouble(day.name(), "not listed: " + Errors.explain(e).getMessage());
+        }
+        return false;
+    }
+
+    private boolean list(Timetable.Day day, Path file) throws IOException {
+        Optional<Path> terms = setup.terms().filter(_ -> Sheet.isXml(Sheet.content(file)));
+        List<FileTime> modified =
+                List.of(Files.getLastModifiedTime(file), Files.getLastModifiedTime(terms.orElse(file)));
+        Refused last = refused.get(file);
+        if (last != null && last.modified().equals(modified) && System.nanoTime() - last.retryAtNs() < 0) {
+            return false;
+        }
+        String subject = day.name() + " listing";
+        log.tell(subject, "begun, from " + file);
+        Keyboard.Answer answer = setup.keyboard()
+                .giveWithKey(
+                        "exchange list",
+                        file,
+                        "--name=" + day.name(),
+                        "--close=" + day.close(),
+                        terms.map(path -> "--terms=" + path).stream().toList(),
+                        setup.listing());
+        if (answer.exit() != Exit.OK.code() && answer.exit() != Exit.UNAVAILABLE.code()) {
+            long pauseNs = setup.timetable().pace(AFTER_A_REFUSAL, 4).toNanos();
+            refused.put(file, new Refused(modified, System.nanoTime() + pauseNs));
+        }
+        log.tell(subject, answer.orThrow().strip().replaceAll("\\R", " "));
+        log.mended(day.name());
+        return true;
+    }
+
+    /** A time in the future, as from a file server whose clock is ahead, counts as at rest. */
+    private static boolean isAtRest(Path file) throws IOException {
+        Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
+        return age.abs().compareTo(AT_REST) >= 0;
+    }
+
+    /** A correction that comes after the listing must not go unnoticed, or capacity that is gone would be sold. */
+    private boolean isUnheeded(Path file, List<AuctionInfo> listings) {
+        AuctionInfo open = listings.getLast();
+        try {
+            FileTime modified = Files.getLastModifiedTime(file);
+            Compared last = compared.get(file);
+            if (last == null
+                    || !last.modified().equals(modified)
+                    || !last.auction().equals(open)) {
+                last = new Compared(modified, open, differs(file, listings));
+                compared.put(file, last);
+                if (last.differs()) {
+                    log.tell(
+                            open.name(),
+                            file
+                                    + " does not offer what is listed. Give 'gavel exchange amend' or 'postpone', or remove the file");
+                }
+            }
+            return last.differs();
+        } catch (ClusterException | IOException e) {
+            log.trouble(open.name() + " file", e);
+            return false;
+        }
+    }
+
+    private boolean differs(Path file, List<AuctionInfo> listings) {
+        Map<String, Integer> offered;
+        try {
+            byte[] content = Sheet.content(file);
+            List<Imports.Offered> rows = Sheet.isXml(content)
+                    ? CapacityDocument.lots(
+                            file.toString(), content, listings.getLast().name(), List.of())
+                    : Imports.LOTS.read(file.toString(), content).rows();
+            offered = megawatts(rows.stream().map(Imports.Offered::lot).toList());
+        } catch (IllegalArgumentException | UncheckedIOException _) {
+            return true;
+        }
+        return listings.stream().noneMatch(auction -> {
+            Listing listing = Futures.await(reader.listing(auction.id()));
+            return offered.equals(megawatts(listing.lots()))
+                    || offered.equals(megawatts(listing.lots(auction.capacity())));
+        });
+    }
+
+    private static Map<String, Integer> megawatts(List<Listing.Lot> lots) {
+        return lots.stream().collect(Collectors.toMap(Listing.Lot::name, Listing.Lot::offeredMw, Integer::sum));
+    }
+}

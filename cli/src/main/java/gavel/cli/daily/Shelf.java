@@ -1,0 +1,106 @@
+package gavel.cli.daily;
+
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/** The output folder. What is published there appears whole, by one rename, and is never replaced. */
+final class Shelf {
+    static final String PUBLIC = "public";
+
+    /** A file system commits together the syncs that wait together. */
+    private static final int SYNCS_AT_ONCE = 64;
+
+    /** Fills an empty folder. */
+    interface Work {
+        void fill(Path draft) throws IOException;
+    }
+
+    private final Path root;
+
+    Shelf(Path root) {
+        this.root = root;
+    }
+
+    Path at(String kind, String name) {
+        return root.resolve(kind).resolve(name);
+    }
+
+    /** After this, the auction's folders may be moved away. */
+    boolean isDone(String name) {
+        return Presence.exists(at("done", name));
+    }
+
+    void markDone(String name, Digest auction) {
+        DurableFiles.write(at("done", name), (auction + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Runs the work, unless another copy is at its own. The lock ends with the process. */
+    void alone(Runnable work) throws IOException {
+        DurableFiles.createFolder(root);
+        try (FileChannel lock =
+                FileChannel.open(root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lock.tryLock() != null) {
+                FileUtils.deleteDirectory(drafts().toFile());
+                work.run();
+            }
+        } catch (OverlappingFileLockException _) {
+            // The other copy is in this very process.
+        }
+    }
+
+    /** Only while {@link #alone}. Whatever is not {@link #PUBLIC} is for the folder's owner alone. */
+    void publish(String kind, String name, Work work) throws IOException {
+        Files.createDirectories(drafts());
+        Path draft = Files.createTempDirectory(drafts(), kind);
+        try {
+            work.fill(draft);
+            try (Stream<Path> all = Files.walk(draft)) {
+                all.gather(Gatherers.mapConcurrent(SYNCS_AT_ONCE, path -> finish(path, kind.equals(PUBLIC))))
+                        .forEach(_ -> {});
+            }
+            Path folder = root.resolve(kind);
+            DurableFiles.createFolder(folder);
+            Files.move(draft, at(kind, name), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncFolder(folder);
+        } finally {
+            FileUtils.deleteQuietly(draft.toFile());
+        }
+    }
+
+    private Path drafts() {
+        return root.resolve(".drafts");
+    }
+
+    private static Path finish(Path path, boolean isPublic) {
+        try {
+            boolean isFolder = Presence.isFolder(path);
+            PosixFileAttributeView view = Files.getFileAttributeView(path, PosixFileAttributeView.class);
+            if (isPublic && view != null) {
+                view.setPermissions(PosixFilePermissions.fromString(isFolder ? "rwxr-xr-x" : "rw-r--r--"));
+            }
+            if (isFolder) {
+                DurableFiles.syncFolder(path);
+            } else {
+                DurableFiles.sync(path);
+            }
+            return path;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
