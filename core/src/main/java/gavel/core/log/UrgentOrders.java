@@ -5,17 +5,22 @@ import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.core.host.Timer;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.log.Body;
+import gavel.wire.Domain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The {@linkplain Instruction#isUrgent urgent orders} that this process holds until they are logged. They are on disk, so they
@@ -26,11 +31,12 @@ import java.util.Optional;
  * <i>overdue</i>, since nobody can tell it from one that was made up later. It gets no vote until that close has a cut or its
  * auctions are cancelled, and then does what it still can.
  *
- * <p>The revocation of one of the exchange's keys goes ahead of all that this key has signed, and none of that stands in anything's way meanwhile.
+ * <p>The revocation of one of the exchange's keys goes ahead of all that this key has signed, and no order that needs the key stands in anything's way meanwhile.
  */
 final class UrgentOrders {
     private static final int MAX_HELD = 256;
     private static final Table<Order> STORED = new Table<>("log-cancellation", Order.class);
+    private static final Domain SIGNERS = new Domain("held-signers");
 
     private final Cluster cluster;
     private final Host host;
@@ -55,22 +61,31 @@ final class UrgentOrders {
         if (command instanceof Order order
                 && (stored.size() < MAX_HELD || revokesKey(order))
                 && takesEffect(order)
-                && !covers(order)) {
+                // Anyone can add a signature, so those of strangers make no further attempt.
+                && !covers(order, ledger.exchangeKeys()::knows)) {
             held.add(order);
             stored.add(order);
-            STORED.put(store, order, order.subject());
+            STORED.put(store, order, placeOf(order));
         }
     }
 
     /** Whether this order is held, or an attempt at it that can do all that it can. */
     boolean covers(Order order) {
+        return covers(order, _ -> true);
+    }
+
+    /** An attempt that lacks one of its keys may be ended by a revocation that would leave this one standing. */
+    private boolean covers(Order order, Predicate<VerifyingKey> matters) {
+        List<VerifyingKey> keys = order.keys(cluster).stream().filter(matters).toList();
+        Stream<Order> attempts = held.stream()
+                .filter(other -> other.instruction().equals(order.instruction())
+                        && other.keys(cluster).containsAll(keys));
         if (revokesKey(order)) {
-            return held.stream().anyMatch(other -> other.instruction().equals(order.instruction()));
+            return attempts.findAny().isPresent();
         }
         // One that was signed at a lower height may have been overtaken by a block that this process has yet to see.
-        return held.stream()
-                .anyMatch(other -> other.instruction().equals(order.instruction())
-                        && other.issuedNs() <= order.issuedNs()
+        return attempts
+                .anyMatch(other -> other.issuedNs() <= order.issuedNs()
                         && other.height() >= order.height()
                         // Another amendment may lie between the two.
                         && (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
@@ -130,7 +145,7 @@ final class UrgentOrders {
                 held.add(order);
             } else if (!mayYetTakeEffect(order)) {
                 stored.remove(order);
-                STORED.delete(store, order.subject());
+                STORED.delete(store, placeOf(order));
                 // Releases up to 3.0.0 stored a cancellation under its auction.
                 if (order.instruction() instanceof Instruction.Cancel cancel) {
                     STORED.delete(store, cancel.auction());
@@ -143,18 +158,33 @@ final class UrgentOrders {
         return order.instruction() instanceof Instruction.RevokeKey;
     }
 
+    /** One draft may be held with different signatures. */
+    private Object[] placeOf(Order order) {
+        return order.signers().isEmpty()
+                ? new Object[] {order.subject()}
+                : new Object[] {order.subject(), SIGNERS.hash(order.keys(cluster).toArray())};
+    }
+
+    /** Whether it falls with the keys whose revocations are held. Anyone can add a signature that it does not need. */
     private boolean isBeingRevoked(Order order) {
-        return held.stream().anyMatch(revocation -> ends(revocation, order));
+        List<VerifyingKey> revoked =
+                held.stream().flatMap(other -> keyRevokedBy(other).stream()).toList();
+        List<VerifyingKey> left = new ArrayList<>(order.keys(cluster));
+        return !revokesKey(order)
+                && left.removeAll(revoked)
+                && ledger.exchangeKeys().objection(left, order).isPresent();
+    }
+
+    private Optional<VerifyingKey> keyRevokedBy(Order order) {
+        return order.instruction() instanceof Instruction.RevokeKey(String name)
+                ? ledger.exchangeKeys().named(name).map(ExchangeKeys.Grant::key)
+                : Optional.empty();
     }
 
     /** Revocations never wait for each other. */
     private boolean ends(Order revocation, Order other) {
-        return revocation.instruction() instanceof Instruction.RevokeKey(String name)
-                && !revokesKey(other)
-                && ledger.exchangeKeys()
-                        .named(name)
-                        .filter(grant -> other.keys(cluster).contains(grant.key()))
-                        .isPresent();
+        return !revokesKey(other)
+                && keyRevokedBy(revocation).filter(other.keys(cluster)::contains).isPresent();
     }
 
     private boolean isPostdated(Order order) {

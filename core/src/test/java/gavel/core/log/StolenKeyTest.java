@@ -3,6 +3,7 @@ package gavel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.LogNet;
+import gavel.core.ManualHost;
 import gavel.core.TestCluster;
 import gavel.core.message.LogMessage;
 import gavel.crypto.sign.SigningKey;
@@ -13,6 +14,7 @@ import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Role;
+import gavel.protocol.log.Body;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.market.Capacity;
 import gavel.wire.Digest;
@@ -22,6 +24,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A thief has the market's key, among 7 validators of which 5 make a quorum. */
 class StolenKeyTest {
@@ -43,8 +47,7 @@ class StolenKeyTest {
 
     @Test
     void itsRevocationGoesAheadOfAllThatItHasFilledTheHoldersWith() {
-        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
-        net.runMs(3_000);
+        loseTheQuorum();
         IntStream.range(0, 300).forEach(mw -> hold(amend(mw), 2, 3, 4));
         assertThat(hold(revocation(), 3, 4, 2)).containsExactly(true, true, true);
         net.start(5, 6, 7);
@@ -96,8 +99,7 @@ class StolenKeyTest {
 
     @Test
     void aDraftThatLosesOneSetOfSignaturesIsNotRefusedUnderAnother() {
-        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
-        net.runMs(3_000);
+        loseTheQuorum();
         hold(revocation(), 1, 2, 3, 4);
         Draft draft = market.draft(HEIGHT, new Instruction.Drop(Digest.ZERO));
         List<Outcome> said = new ArrayList<>();
@@ -110,6 +112,62 @@ class StolenKeyTest {
         assertThat(said)
                 .containsExactly(new Outcome.Refused(Refusal.NOT_PERMITTED, ""), new Outcome.Refused(Refusal.BUSY, ""));
         assertThat(reply(draft.signedBy(market.keys.exchange()).order())).containsExactly(new Outcome.Applied());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancellationThatTheRevokedKeyHadGivenFirstIsHeldForItsOwnKey(boolean isOneDraft) {
+        loseTheQuorum();
+        Draft first = market.draft(HEIGHT, cancellation());
+        Draft repeat = isOneDraft ? first : market.draft(HEIGHT, cancellation());
+        hold(first.signedBy(stolen).order(), 1, 2, 3, 4);
+        hold(revocation(), 1, 2, 3, 4);
+        assertThat(hold(repeat.signedBy(market.keys.exchange()).order(), 1, 2, 3, 4))
+                .containsOnly(true);
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        net.start(1, 2, 3, 4);
+
+        assertThatTheCancellationBeatsTheClose();
+    }
+
+    @Test
+    void aKeyCannotEndACancellationByAddingItsSignatureAndRevokingItself() {
+        ManualHost host = new ManualHost();
+        UrgentOrders urgent = new UrgentOrders(market.keys.self(2, host), ledger());
+        Draft honest = market.draft(HEIGHT, cancellation()).signedBy(market.keys.exchange());
+        urgent.offer(honest.signedBy(stolen).order());
+        urgent.offer(honest.order());
+        urgent.offer(market.signed(HEIGHT, new Instruction.RevokeKey("stolen"), stolen));
+
+        assertThat(urgent.covers(honest.order())).isTrue();
+        assertThat(urgent.precede(new Body(List.of(market.close("day", 0))))).isTrue();
+    }
+
+    @Test
+    void strangersSignaturesDoNotFillTheHolders() {
+        UrgentOrders urgent = new UrgentOrders(market.keys.self(2, new ManualHost()), ledger());
+        Draft honest = market.draft(HEIGHT, cancellation()).signedBy(market.keys.exchange());
+        IntStream.range(2, 9)
+                .mapToObj(seed -> SigningKey.generate(new Random(seed)))
+                .forEach(stranger -> urgent.offer(honest.signedBy(stranger).order()));
+
+        assertThat(urgent.all()).hasSize(1);
+    }
+
+    private void loseTheQuorum() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        net.runMs(3_000);
+    }
+
+    private Instruction cancellation() {
+        return new Instruction.Cancel(market.id("day"), "Grid fault");
+    }
+
+    private void assertThatTheCancellationBeatsTheClose() {
+        net.start(5, 6, 7);
+        net.logs().forEach(log -> log.submit(market.close("day", 0)));
+        net.msUntilHeight(HEIGHT + 2);
+        assertThat(ledger().auction(market.id("day"))).isEmpty();
     }
 
     private Ledger ledger() {

@@ -30,6 +30,7 @@ import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -180,6 +181,23 @@ class LiarsTest {
                         k.chunks(),
                         k.keys().stream().map(Forgeries::wrong).toList())
                 : message);
+    }
+
+    @Test
+    void releasesThatAreNoPointsStopNobody() {
+        lie(message -> message instanceof Release r
+                ? new Release(
+                        r.auction(),
+                        r.releases().stream()
+                                .map(one -> new ProvedShares(noPoints(one.shares()), one.proof()))
+                                .toList())
+                : message);
+    }
+
+    private static Elements noPoints(Elements shares) {
+        byte[] bytes = new byte[shares.size() * Element.SIZE];
+        Arrays.fill(bytes, (byte) -1);
+        return new Elements(bytes);
     }
 
     @Test
