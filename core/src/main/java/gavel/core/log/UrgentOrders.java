@@ -84,11 +84,10 @@ final class UrgentOrders {
             return attempts.findAny().isPresent();
         }
         // One that was signed at a lower height may have been overtaken by a block that this process has yet to see.
-        return attempts
-                .anyMatch(other -> other.issuedNs() <= order.issuedNs()
-                        && other.height() >= order.height()
-                        // Another amendment may lie between the two.
-                        && (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
+        return attempts.anyMatch(other -> other.issuedNs() <= order.issuedNs()
+                && other.height() >= order.height()
+                // Another amendment may lie between the two.
+                && (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
     }
 
     /** The block that a leader proposes before any other. */
@@ -162,7 +161,9 @@ final class UrgentOrders {
     private Object[] placeOf(Order order) {
         return order.signers().isEmpty()
                 ? new Object[] {order.subject()}
-                : new Object[] {order.subject(), SIGNERS.hash(order.keys(cluster).toArray())};
+                : new Object[] {
+                    order.subject(), SIGNERS.hash(order.keys(cluster).toArray())
+                };
     }
 
     /** Whether it falls with the keys whose revocations are held. Anyone can add a signature that it does not need. */
@@ -184,7 +185,9 @@ final class UrgentOrders {
     /** Revocations never wait for each other. */
     private boolean ends(Order revocation, Order other) {
         return !revokesKey(other)
-                && keyRevokedBy(revocation).filter(other.keys(cluster)::contains).isPresent();
+                && keyRevokedBy(revocation)
+                        .filter(other.keys(cluster)::contains)
+                        .isPresent();
     }
 
     private boolean isPostdated(Order order) {
