@@ -144,6 +144,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [An oracle with no exceptions](oracle-with-no-exceptions.md) | the model of the new manual, what it says of 5.0.0, and what each round of the search found |
 | [A trader's trial of 6.0.0](trader-trial-of-6.md) | what a model tester found through every interface, and two finds that stay as rules |
 | [A second reading of 6.0.0](second-reading-of-6.md) | the changed tests, and three arguments |
+| [A reading of the speed work](reading-the-speed-work.md) | rolls, the close, direct instructions and the exchange's keys, with three finds |
 | [The promises](promise-check.md) | the first check of the promises under faults |
 | [The secrecy argument](secrecy-review.md) | the argument, read against the code |
 | [The protocol of ticks](tick-review.md) | the safety of votes, acks and stamps |

@@ -292,3 +292,23 @@ Seeds 300402 and 302610 failed on 6d5956c7. Neither came from a recent change, a
 
 If a few liars had heard those reports, the second day would have been a true loss, and the check would still show it. It needs honest clocks that are wrong, which the promises exclude, and they now name this case.
 I considered sending a report only once a quorum has stored the seal. That costs every close a round trip, to guard against what the model leaves out.
+
+## Verdicts on the speed work
+
+A [second reader](reading-the-speed-work.md) read each change from "A bid is timely at 400 ms" on, and the lines that other tests lost since 3a8ab191. It ran none of the old forms.
+
+| change | verdict |
+| --- | --- |
+| cold commands out of `alsoWithManyChangesAndRealTraders` | **a failure was set aside.** The old test had no cold commands, so no old check was lost by it. But they delayed other accounts' raw rows by 2 s, and handshakes later starved the real day on separate machines too. No test has cold commands under faults, and nobody has run the failing form since the budgets came. It should come back |
+| `reads.csv` and its check | weaker. No rehearsal holds a read to the receipts before it, just when reads have changed. `extracts-are-current` does so in the simulator |
+| `CautiousAnswersTest`'s damaged key file | not shown to be mended. The test may no longer reach the fault, so its passing says little |
+| `OrderOfInstructionsTest`'s slow line | sound. The oracle still judges slow questions in generated histories |
+| the oracle's `mayAskNothing` and `mayPrecede`, not listed above | sound. They loosen the model only for direct instructions, as the manual does |
+| the tests of a stalled lane | they follow a change of design, and assert as much at the new wait. The cost is real: a lane without votes keeps its clients' bids for 3 s, and only standbys and copies cover that |
+| `TimerTest.aSlowTickSendsNoClientElsewhere`, not listed above | a little weaker. Its bound subtracts `STALL`, where the old wait's successor is `LONGEST_FLIGHT`. With that, its two sides are equal |
+| `ReaderTest`'s liars who hide a lost quorum, not listed above | deleted with `QuorumWatch`. A quorum's signatures on each push now show that it works, and `RollLiarsTest` holds pushes back |
+| `ClientPolicyTest`'s counts | the limits are the same, but no longer bound all requests |
+| `LinkedOpeningTest` | one bound is stricter and one looser, as the design moved |
+| `IdleTablesTest`, `FloodHeapTest`, `SetRulesTest`, `MarkRulesTest`, the planted bugs, `SlowNoticesTest`, `ClusterClockTest`, `RefillingTest`, `LotsFileTest`, `RealDayTest`, the faults that meet rolls | as strict, for the code as it now is |
+| `CheckerTest` at 400 ms | stricter |
+| the simulator's two false alarms | sound, by the code; the seeds were not replayed. A spare is on disk and is served. A report counts again once anyone hears it, and every cut that could be attested is still checked. One that travels only inside another message does not count as heard |
