@@ -103,6 +103,19 @@ class DailyRunTest extends Market {
         assertThat(ok("exchange accounts --csv")).contains("hydro,9160.00,0.00,840.00");
     }
 
+    @Test
+    void aKeyThatCannotListIsRefusedAtTheStart() {
+        name = "auditor";
+        Path key = folder.resolve("auditor.key");
+        ok(
+                "exchange grant-key auditor %s --role read",
+                ok("exchange create-key %s", key).strip());
+        assertThat(refused(
+                        "exchange run --from %s --close 11:00 --zone UTC --inbox %s --out %s --key %s",
+                        first, folder, folder, key))
+                .contains("lacks the role market");
+    }
+
     /** The metrics that show one after a round. */
     private List<String> troubles() {
         Ran ran = run(

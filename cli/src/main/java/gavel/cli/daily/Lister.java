@@ -57,6 +57,17 @@ final class Lister {
 
     /** Unless {@code isCurrent}, the auctions are those last heard, and it only looks. */
     void round(Instant now, List<AuctionInfo> auctions, boolean isCurrent) {
+        try {
+            look(now, auctions, isCurrent);
+            log.mended("inbox");
+        } catch (UncheckedIOException e) {
+            // An inbox that cannot be read must not stop the results.
+            log.trouble("inbox", e);
+            gauges.set(Gauges.Kind.DAYS_UNLISTED, 1);
+        }
+    }
+
+    private void look(Instant now, List<AuctionInfo> auctions, boolean isCurrent) {
         int missing = 0;
         int unlisted = 0;
         int unheeded = 0;

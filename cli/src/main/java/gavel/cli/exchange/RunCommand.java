@@ -7,10 +7,15 @@ import gavel.cli.daily.Rounds;
 import gavel.cli.daily.Setup;
 import gavel.cli.daily.Timetable;
 import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.iec.CapacityDocument;
 import gavel.client.iec.Parties;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.node.web.LoopbackServer;
 import gavel.protocol.file.Presence;
+import gavel.protocol.ledger.ExchangeKeys;
+import gavel.protocol.ledger.Role;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.Ties;
@@ -131,8 +136,9 @@ final class RunCommand extends ExchangeAction {
 
     @Override
     protected Exit run(Client client) throws IOException, InterruptedException {
-        checkAtOnce();
         Rounds rounds = new Rounds(setup(), client, this::note);
+        checkAtOnce();
+        checkKey(client);
         if (once) {
             boolean isInOrder = rounds.once();
             if (!rounds.isOver()) {
@@ -153,7 +159,6 @@ final class RunCommand extends ExchangeAction {
 
     /** Otherwise a mistake would show only hours later, with nobody there. */
     private void checkAtOnce() {
-        var _ = key();
         if (!Presence.isFolder(inbox)) {
             throw new IllegalArgumentException("the inbox " + inbox + " is not a folder");
         }
@@ -169,6 +174,21 @@ final class RunCommand extends ExchangeAction {
         Stream.concat(eic.stream(), receiver.stream()).forEach(Parties::eic);
         terms.ifPresent(CapacityDocument.TERMS::read);
         register.ifPresent(Parties.REGISTER::read);
+    }
+
+    private void checkKey(Client client) {
+        VerifyingKey own = key().verifyingKey();
+        try {
+            ExchangeKeys keys = Futures.await(client.orders().keys(Optional.empty()));
+            if (!keys.isRoot(List.of(own))
+                    && keys.grant(own)
+                            .filter(grant -> !grant.revoked() && grant.roles().contains(Role.MARKET))
+                            .isEmpty()) {
+                throw new IllegalArgumentException(keyFile() + " lacks the role market: see 'gavel exchange keys'");
+            }
+        } catch (ClusterException _) {
+            // It must start in an outage too, to raise the alert.
+        }
     }
 
     private Setup setup() {

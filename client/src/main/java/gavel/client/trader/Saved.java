@@ -25,6 +25,8 @@ public record Saved(List<Row> rows, long overridesBeforeNs, List<String> alerts)
     }
 
     /**
+     * What came of one row.
+     *
      * @param lot empty for a book
      * @param line empty for a book, and for the withdrawal of a whole lot
      * @param why for people, unless it is saved
