@@ -241,7 +241,7 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 | `LinkedOpeningTest.linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds` | the chunks must still wait at 3 s of 10, where it was 2, and be through as the last seconds begin at 5 s, where it was 4.5 | it pinned the old wait, which [was changed on purpose](the-close.md) |
 
 | `SetRulesTest.aConditionalChangeOverrides...` | its day is now of V5 | a V6 cut can have no conditional change, and its tally no longer knows the form. The expected statuses are the same |
-| `MarkRulesTest`, four planted bugs | they name the classes to which the rules have moved | the same vectors and invariants |
+| `MarkRulesTest`, eight planted bugs | they name the classes to which the rules have moved. The commit for a key with no number now also writes to that key, since reading it has become harmless | the same vectors and invariants |
 | `FloodHeapTest` | its overflow is off the heap, as a validator's is, and 30 MB are truly free in place of 40 to 59 | the overflow's 26 MB were on the heap, and it passed only when the collector had left garbage behind. With `MarkSweepDeadRatio=0`, 3a8ab191 fails the old form too |
 
 ## The reading accounts became real traders

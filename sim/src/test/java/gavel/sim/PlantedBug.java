@@ -110,7 +110,10 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "return number >= 0 ? AuctionKeys"),
             bug("a commit weighed for a key with no number", NOTHING_THROWS)
                     .on("small allowances")
-                    .in("core.book.Book", "table.addKey(commit.key(0))", "table.findKey(commit.key(0))"),
+                    .in(
+                            "core.book.Book",
+                            "table.addKey(commit.key(0))",
+                            "table.findKey(commit.key(0)); keys.add(key, Sum.CHANGES, 0)"),
             bug("a vote before fsync", LOST_OR_FORKED)
                     .on(Scene.POWER_CUT)
                     .in(
@@ -494,7 +497,8 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in(
                             "protocol.bid.Precedence",
                             "Long.compare(revision, other.revision)",
-                            "Long.compare(other.revision, revision)"),
+                            "Long.compare(other.revision, revision)")
+                    .in("protocol.table.EntryTable", "revision > otherRevision", "revision < otherRevision"),
             bug("a bid that overrides a withdrawal of its revision", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_MARKET)
                     .in(
