@@ -12,10 +12,15 @@ work=$(mktemp -d)
 cd "$work"
 export GAVEL_CLUSTER=$work/gavel-cluster/validator-1/cluster.json GAVEL_EXCHANGE_KEY=$work/gavel-cluster/exchange.key
 gavel() { "$installed/bin/gavel" "$@"; }
-trap '[[ -z ${desk:-} ]] || kill $desk; gavel cluster down >/dev/null; rm -r "$work"' EXIT
+trap 'kill $(jobs -p); wait; rm -r "$work"' EXIT
 
 {
   gavel cluster up --validators 4
+  # Its heaps have room for too few books.
+  gavel cluster down
+  for config in gavel-cluster/validator-*/shard-0/config.json; do
+    GAVEL_JAVA_OPTS=-Xmx3g "$installed/bin/gavel" validator run "$config" >/dev/null 2>&1 &
+  done
   gavel prepare
   for account in warm program command desk single; do
     gavel account create $account >key.csv

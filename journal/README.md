@@ -95,6 +95,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [What a trader meant](what-a-trader-meant.md) | further bids, late retries, funds across auctions and old copies of a folder |
 | [An account's own entries](own-entries.md) | an account asks a quorum for the entries that its folder lacks |
 | [Roll calls](roll-calls.md) | one validator answers a trader, under signatures that it gathers for all its askers |
+| [Direct instructions](direct-instructions.md) | one request and one reply, a date with no question, and what a cold command and a long history cost |
 | [Quick interfaces for traders](trader-speed.md) | threads share writes and questions, and one call changes many bids |
 | [The trader on lines](trader-on-lines.md) | the folder is keys, an outbox and a cache |
 | [Reading lines](reading-lines.md) | one read gives an account its entries and the time |

@@ -7,6 +7,17 @@ import org.junit.jupiter.api.Test;
 /** Of two instructions for one bid the later stands, whatever the clocks and the delays. */
 class OrderOfInstructionsTest {
     @Test
+    void aPutWithAnEarlyDateOverridesItsFoldersWordFromBeforeARestart() {
+        check("""
+                main> put north 30
+                restart
+                main slow_answers> put north 20
+                exits 0
+                stands north 20
+                """);
+    }
+
+    @Test
     void aShortSleepDoesNotPutAChangeAfterALaterOne() {
         check("""
                 main> place north 30

@@ -122,10 +122,12 @@ final class Timing {
         if (revision > Revision.at(presentNs).value() || isBeforeTheStart(revision)) {
             return Order.EARLIER;
         }
-        if (revision > revision().value()) {
+        boolean isFromBefore = !isSince && wasStoredBefore(other);
+        // With no read the date may be early, so a higher one alone does not make the folder's own word later.
+        if (revision > revision().value() && (read || !isFromBefore)) {
             return Order.LATER;
         }
-        return !isSince && wasStoredBefore(other) ? Order.EARLIER : Order.UNKNOWN;
+        return isFromBefore ? Order.EARLIER : Order.UNKNOWN;
     }
 
     /** A restart leaves the wall clock to tell, and a setting of that leaves the stopwatch. Another machine's is seldom so near. */
