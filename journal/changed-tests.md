@@ -269,6 +269,7 @@ A lane whose process keeps up now stops after 3 s without a certificate, where i
 | `TimelyReceiptsTest.aLaneWhoseReceiptsComeEverLater...` | its peers fall behind by 400 ms a batch, where it was 100 | the old rounds never reached 3 s |
 | `TimelyReceiptsTest.aSlowLaneThatMovesTakesNoMore...` | now `...GoesOnThoughItHasAFullBatchOut`, which expects the opposite | that brake was the bug |
 | `PaceTest`'s three cases of `STALLED`, `OverloadTest.aQueueThatGetsNoTick...`, `RestsTest` | deleted with their code | `SlowQuorumTest` and `ReadBudgetTest` take their places |
+| `HungDiskAnswersTest.aBidIsRefusedWhenItsWait...` | the bid must have its receipt in 500 ms, where it had to be refused in 2.2 s | an owner now proposes while its disk hangs |
 | `OverloadTest.aBidThatWasHeldUp...`, which was expected to fail | now in `TradersDatesTest`, and passes | the bench's clock is in 1970, before any revision |
 
 ## With standbys and outlooks

@@ -20,7 +20,7 @@ The load hosts have the same limit, and may have run out too. No run tells the t
 | change | why |
 | --- | --- |
 | `ReadBudget`: each queue of reads, handshakes or pushes has a share, and is charged its threads' time | Nothing had bounded their sum. Shares that want little never wait, so a flood of exports cannot delay a handshake |
-| `CoresForReads`: the budget is half of what bids leave, or the idle cores less a quarter, and at least an eighth of all | It measures the thing that is short. With no bids about there is no limit |
+| `CoresForReads`: the budget is half of what bids leave, or the idle cores less a quarter, and at least an eighth of all. While receipts take over 200 ms, or bids are being opened, it is only those idle cores, and at least a sixteenth | It measures the thing that is short. With no bids about there is no limit |
 | A connection that has proved an account and had a receipt outranks one that has only proved it. Among equals the incumbent stays | Readers then displace only each other |
 | The newest handshake at an address goes first | It is the one whose client still waits. A trader also gets past a pile of strangers' handshakes |
 | The exchange's orders have a queue of their own to the core | They had shared the reads' |
@@ -43,6 +43,26 @@ The host was far busier during two of the runs before, so only the last pair com
 **So a full table still costs bids.** An account that comes when all places are taken stays a stranger until its first receipt, and that bid needs a handshake. What removes the case is that [a trader now reads from one validator](../docs/architecture.md), and keeps five connections.
 
 An earlier try had 21 cold validators on 32 cores. All three of its settings collapsed alike, so it showed nothing.
+
+With 200 strangers reading shares at each of four cold validators on four shared cores (`--faults share_readers --scale 0.01 --seconds 30`), the last safe moment was 700 ms before the close at 3a8ab191, and 760 ms with the budget.
+The median wait was 194 and 366 ms. That is one run each, before the smaller floor. So such a flood costs about what it did, and no run shows that it costs no bid.
+
+## A real day on starved validators
+
+The first real day on separate machines collapsed. Reads and handshakes stayed at their floor of half a core, and their packets cost more than that again, so the floor was halved for when receipts are slow.
+Most of the cure was in the clients, which now dial and ask less when answers are slow. `benchmarks/starved-day.sh CORES 8-31 --validators 10 --scale 0.03 --accounts 2600 --seconds 32` shows them together, on an EPYC without AVX-512.
+All ten validators share those few cores from 30 s before the close. Each cell is one run, with a seed for each row. Before is f7a23228, and after is 06eb5601.
+
+| cores | | missed of 45,000 | rush wait, ms | results, s | dials a second: before the close; most | passed over |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | before | 287 | 1,085 | 5.2 | 197; 703 | 5 |
+| 4 | after | 195 | 851 | 3.1 | 134; 693 | 0 |
+| 3 | before | not over in 150 s | | | | |
+| 3 | after | 1,010 | 1,497 | 8.5 | 201; 1,322 | 3 |
+| 2 | both | not over in 150 s | | | | |
+
+A run that ended took 131 to 138 s, most of it the warm-up, so those that were stopped were at least 12 s slower. With three cores, nearly all that missed were due in the last 700 ms, and the dials fell back within 3 s of the close.
+**It is not shown that half as much again as the capacity degrades gently:** the capacity was not measured, and two cores gave no figure. One machine also has no tunnel, whose cost for each packet fed the real storm.
 
 ## Options that were not built
 

@@ -217,3 +217,17 @@ greedy accounts spend the cores. So the early refusal goes only to the connectio
 - A lone withdrawal takes seven times the room of one in a file. Once the spare room is used, an account that withdraws one by one can run out of its kept room.
 - Kept room lies idle at the validators that a client does not use. Allowances for every account on a very full day make clients roam.
 - Bids that reach different validators within a moment can pass an allowance.
+
+### Why it is still not one pool
+
+6.0.0 was to reduce this to an allowance, a kept withdrawal and one common pool, and so close the known issues. That was weighed on paper, and nothing was built. Each of the other places is held by a test of something that traders now have.
+
+| rule | what it would cost |
+| --- | --- |
+| an account may have a 40th of what is free | a hundred that come in turn leave 8% of the shard, and a standard day needs 21% |
+| a fixed 140th for each account | a hundred leave room for the day, but the busiest trader gets about 43,000 of its 75,000 bids with nobody greedy at all |
+| no part for funds | accounts with no money could then cost the busiest traders bids, which they cannot now |
+| changes in the same pool as bids | an account that has used its part could no longer lower a price |
+| lone withdrawals wait for each other, by the time that is left | no withdrawal would be refused, but one could wait over a minute on the day before the close |
+
+[The limits](limits-of-admission.md#room) follow from a shard's size, so no rule of sharing removes them. Two things would: batches' headers off the heap, and allowances that follow each account's last auction by default.

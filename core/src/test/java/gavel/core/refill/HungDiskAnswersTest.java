@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Validator 1's disk hangs in the sync of a vote for another's batch, so that it makes no more batches. */
+/** Validator 1's disk hangs in the sync of a vote for another's batch. */
 class HungDiskAnswersTest {
     private static final Duration UNTIL_IT_SHOWS = Duration.ofSeconds(10);
 
@@ -25,23 +25,23 @@ class HungDiskAnswersTest {
     }
 
     @Test
-    void aBidIsRefusedWhenItsWaitForABatchIsOver() {
-        assertBusyWithin(Duration.ofMillis(2200));
+    void aBidStillGetsItsReceiptFromTheOthers() {
+        assertThat(answersWithin(Duration.ofMillis(500))).allMatch(Answers.Acknowledged.class::isInstance);
     }
 
     @Test
     void onceTheStallShowsItIsRefusedAtOnce() {
         shard.agenda.runFor(UNTIL_IT_SHOWS);
-        assertBusyWithin(Duration.ofMillis(10));
+        assertThat(answersWithin(Duration.ofMillis(10)))
+                .allMatch(answer -> answer instanceof Answers.Refused(Reason reason, var _) && reason == Reason.BUSY);
     }
 
-    private void assertBusyWithin(Duration limit) {
+    private List<Answers.Answer> answersWithin(Duration limit) {
         List<Answers.Answer> answers = new ArrayList<>();
         shard.validator(1)
                 .submit(shard.auction, shard.bids(), new Sender(1, true), all -> answers.addAll(all.answers()));
         shard.agenda.runFor(limit);
-        assertThat(answers)
-                .hasSize(SmallShard.BIDS_PER_BATCH)
-                .allMatch(answer -> answer instanceof Answers.Refused(Reason reason, var _) && reason == Reason.BUSY);
+        assertThat(answers).hasSize(SmallShard.BIDS_PER_BATCH);
+        return answers;
     }
 }
