@@ -18,7 +18,10 @@ A head is a bid that nothing links to, so that it needs shares. Each account's l
 
 These are the best of repeated passes over chunks of 1,024 on a shared machine. The field kernel takes about 10 cycles for a product, which is what its instructions allow.
 On separate machines with AVX2, the close took 10.5 core-seconds a validator, about half of it for shares that were still owed. Only 0.3 to 0.55 of a core had been spare before the close, and 0.2 to 0.5 was idle after it.
-So a second needs about three times the cores, or less than one head for each account.
+That was a bare day, with results in 3.5 s. A second would need about three times the cores, or less than one head for each account.
+
+On a real day with AVX-512 the results took 4.0 s, and the last shares were held at 3.3 s. The workers got only 1.2 of the four cores meanwhile.
+The kernel and its tunnel took 1.1, the core thread 0.27, the compilers 0.24 and the traders' requests about 0.4.
 
 ## Shares nearer to the close
 
@@ -66,6 +69,8 @@ The tree is kept only in memory, and is not built above 2.5 million rows of divi
 
 With seven validators on one machine, every trader of a small real day had its awards 0.46 s after the result. With two validators silent it took 8.2 s, because a held request cannot be told from a lost one.
 A validator now says at once that it holds the request, and a client that has not heard so in 400 ms asks another. In one smaller run with two silent, all 200 accounts then had their awards 0.23 s after the result, but the result itself took 3.9 s, which gave them time to move. A client does not move on while the whole cluster is slow, and it backs off after four failures, because on a cluster that had fallen behind the wait for awards was itself a storm of dials.
+
+On 21 separate machines and a calm real day, 90% of the 40,000 accounts had their awards 0.19 s after the result, and the last after 1.46 s.
 
 ## The warm-up
 
