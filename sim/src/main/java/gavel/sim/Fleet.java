@@ -125,8 +125,7 @@ final class Fleet implements Machine.Operator {
             if (!honest) {
                 liar.hear(from, message);
             }
-            accomplices.hear(validator, from, message);
-            validator.onMessage(from, message);
+            accomplices.deliver(validator, from, message);
         });
     }
 

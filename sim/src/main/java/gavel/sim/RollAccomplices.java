@@ -9,6 +9,7 @@ import gavel.protocol.quorum.Vote;
 import gavel.sim.cast.Keys;
 import gavel.sim.world.Agenda;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -17,6 +18,7 @@ import java.util.Set;
  * the fewest honest signers.
  */
 final class RollAccomplices {
+    private static final Duration HELD_BACK = Duration.ofMillis(400);
     private static final long AHEAD_NS = 3600 * Agenda.SECOND;
 
     private final Keys keys;
@@ -28,8 +30,17 @@ final class RollAccomplices {
         this.liars = liars;
     }
 
-    /** Before the caller hears a message. */
-    void hear(Validator caller, Peer from, Message message) {
+    /** Passes a message to its receiver. A liar's second round comes late, so that what it names is old by then. */
+    void deliver(Validator to, Peer from, Message message) {
+        if (message instanceof RollMessage.Recall && liars.contains(from.validator())) {
+            to.self().host().after(HELD_BACK, () -> to.onMessage(from, message));
+        } else {
+            echo(to, from, message);
+            to.onMessage(from, message);
+        }
+    }
+
+    private void echo(Validator caller, Peer from, Message message) {
         if (message instanceof RollMessage.Signed(long number, Digest statement, Vote vote)
                 && !liars.contains(from.validator())
                 && signed.add(statement)) {

@@ -91,6 +91,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .on("; liars")
                     .in("protocol.roll.Extract", ".min()", ".max()"),
             bug("a vote for a roll that is dated when it is signed", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
+                    .on("; liars")
                     .in(
                             "core.roll.RollSigner",
                             "vote(roll, call.wallNs, boots)",
