@@ -35,7 +35,9 @@ import java.util.stream.Stream;
 final class RollReaders {
     /** What one key's holder has been shown. */
     private static final class Folder {
-        final Set<Digest> shown = new HashSet<>();
+        /** The leaves of the entries up to the cursors. */
+        Set<Digest> shown = Set.of();
+
         List<Cursor> cursors = List.of();
         Optional<Extract> last = Optional.empty();
     }
@@ -94,6 +96,7 @@ final class RollReaders {
     void ask(Machine machine, Rolls.Kind kind, Trader trader, SigningKey key) {
         Folder folder = folders.computeIfAbsent(key.verifyingKey(), _ -> new Folder());
         List<Cursor> known = folder.cursors;
+        Set<Digest> before = folder.shown;
         Digest nonce = new Digest(dice.nextLong(), dice.nextLong(), 0, 0);
         RollQuestion question =
                 RollQuestion.sign(cluster, machine.peer().validator(), nonce, key, known, Limits.OWN_ENTRIES);
@@ -111,8 +114,7 @@ final class RollReaders {
                         proof -> proof.ifPresent(it -> {
                             Extract extract = it.extract(question, 0);
                             if (believed.test(extract)) {
-                                take(folder, extract, question);
-                                watch.require(extract, folder.shown);
+                                watch.require(extract, take(folder, extract, question, before));
                                 EXTRACTS_ARE_CURRENT.require(
                                         doctored(extract).noneMatch(believed), () -> "a doctored extract verifies");
                             } else {
@@ -122,11 +124,17 @@ final class RollReaders {
                         })));
     }
 
-    private void take(Folder folder, Extract extract, RollQuestion question) {
+    /** Returns what this extract shows, with what its question knew. Later ones must not make up for it. */
+    private Set<Digest> take(Folder folder, Extract extract, RollQuestion question, Set<Digest> before) {
         answered++;
         folder.last = Optional.of(extract);
-        extract.news().forEach(news -> IntStream.range(0, news.count()).forEach(i -> folder.shown.add(news.leaf(i))));
-        folder.cursors = dice.nextBoolean() ? question.after(extract).known() : List.of();
+        Set<Digest> shown = new HashSet<>(before);
+        extract.news().forEach(news -> IntStream.range(0, news.count()).forEach(i -> shown.add(news.leaf(i))));
+
+        boolean forgets = dice.nextBoolean();
+        folder.cursors = forgets ? List.of() : question.after(extract).known();
+        folder.shown = forgets ? Set.of() : shown;
+        return shown;
     }
 
     private static Stream<Extract> doctored(Extract extract) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -161,9 +162,15 @@ final class Catalogue {
         var _ = journal.flush();
     }
 
-    /** Whether it has just these admissions. */
+    /** Whether it has just these admissions. Withdrawn lots aside, since the auctions tell of those. */
     boolean has(AccountInfo account) {
-        return admitted().equals(new Fact.Admitted(account.balance().deposit(), account.admissions()));
+        Function<AccountInfo.Admission, ?> terms = it -> List.of(it.auction(), it.key(), it.funds());
+        Fact.Admitted known = admitted();
+        return known.deposit().equals(account.balance().deposit())
+                && known.admissions().stream()
+                        .map(terms)
+                        .toList()
+                        .equals(account.admissions().stream().map(terms).toList());
     }
 
     synchronized void hear(AccountInfo account) {
