@@ -98,3 +98,7 @@ These machines had **only AVX2**, and lost little time to other tenants. Each da
   so I take them for its winners. The other 39 hosts found no wrong answer.
 
 Every part had passed alone, with one slice of the traders against 7 validators. That slice never filled a validator, so nothing had shown what clients do when all answers are slow.
+
+## The third question
+
+Rolls are now rarer, and clients have one budget for dials. Does the real day fit, calm and with 7 silent? Scaled-down days on one machine have no tunnel, which was what filled.
