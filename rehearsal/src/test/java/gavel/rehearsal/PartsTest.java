@@ -34,8 +34,8 @@ class PartsTest {
     @ParameterizedTest
     @ValueSource(classes = {Parts.HostReport.class, Findings.class})
     void aLaterReleasesReportIsRefused(Class<?> type) throws IOException {
-        Path file = report("{\"version\": 2}");
-        assertThatThrownBy(() -> JsonFiles.read(file, type)).hasMessageContaining("version 2 is newer");
+        Path file = report("{\"version\": 3}");
+        assertThatThrownBy(() -> JsonFiles.read(file, type)).hasMessageContaining("version 3 is newer");
     }
 
     private Path report(String json) throws IOException {

@@ -110,11 +110,13 @@ public final class LoadHost implements AutoCloseable {
                         new RealAccounts(slice(), byIsRaw.getOrDefault(false, List.of()), cluster, traders, auction))
                 : Optional.empty();
         int cores = Runtime.getRuntime().availableProcessors();
-        int threads = ownConnections
+        // A real day's accounts have connections already, and a second set would be a load that no trader makes.
+        boolean clientEach = ownConnections && real.isEmpty();
+        int threads = clientEach
                 ? Math.clamp(Math.ceilDiv(busiestSecond(share.slice()), REQUESTS_PER_LOOP), 1, cores)
                 : Math.clamp(raw.size() / 100_000, 1, Math.max(1, cores / 4));
         network = new Network(cluster, threads);
-        List<Client> shared = IntStream.range(0, ownConnections ? 0 : threads)
+        List<Client> shared = IntStream.range(0, clientEach ? 0 : threads)
                 .mapToObj(_ -> network.client(cluster.size()))
                 .toList();
         greedy = slice().greedy().findAny().isEmpty()
@@ -122,8 +124,8 @@ public final class LoadHost implements AutoCloseable {
                 : Optional.of(new GreedyAccounts(slice(), traders, new Network(cluster, Math.ceilDiv(cores, 4))));
         share.slice().accounts().stream()
                 .filter(account -> !workload.accounts().get(account).isGreedy())
-                .forEach(account -> clientOfAccount.put(
-                        account, ownConnections ? network.client() : shared.get(account % threads)));
+                .forEach(account ->
+                        clientOfAccount.put(account, clientEach ? network.client() : shared.get(account % threads)));
     }
 
     public int index() {
