@@ -38,6 +38,18 @@ listed as 24 lots. Three acknowledgements, an allocation result, a total allocat
 | 10,000 | 0.93 to 1.00 |
 | 100,000 | 2.15 to 2.51 |
 
+The other commands were timed once each, on four cores that they shared with four validators, at the lowest priority on a machine with a load of 60. So these are upper bounds.
+
+| work | the standard day's size | ten times that |
+| --- | --- | --- |
+| reading a bid document alone, in a new JVM with no cache: 10,000 and 100,000 points | 0.48 to 0.54 s (three runs) | 1.2 s |
+| `bid set` of those, to the acknowledgement | 7.9 s | 39 s |
+| `exchange list` of 2,000 and 20,000 steps | 5.6 s, beside an open auction of 20,000 lots | 8.5 s |
+| `account winnings --document` on 2,000 lots, for an account with 100,000 bids | 6.0 s | not run |
+| making a total allocation result of 400,000 and 4,000,000 awards (`benchmarks/ResultDocumentsSpeed.java`) | 4.7 s for 350 MB | 51 s for 4.4 GB |
+
+`exchange documents` itself ran only on 2,000 lots with one winner, in 1.8 s, since the rehearsal's lots have no borders.
+
 ## Not built
 
 The desk and `bid put` refuse XML. The desk reads a file before it knows the auction, and its page sends rows, so the checks of auction and revision and the acknowledgement need a new call of its API.

@@ -8,7 +8,7 @@ import gavel.client.iec.BidDocument;
 import gavel.client.iec.CapacityDocument;
 import gavel.protocol.market.Product;
 import gavel.sheet.Sheet;
-import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -67,8 +67,8 @@ class DocumentReadingTest {
 
     @ParameterizedTest
     @CsvSource({"UTF-8,''", "UTF-8,\uFEFF", "UTF-16,''", "ISO-8859-1,''"})
-    void aPointWithAQuantityIsABidInAnyEncoding(String encoding, String mark) throws IOException {
-        byte[] file = (mark + BIDS.replace("UTF-8", encoding).replace("base", "Müller")).getBytes(encoding);
+    void aPointWithAQuantityIsABidInAnyEncoding(Charset encoding, String mark) {
+        byte[] file = (mark + BIDS.replace("UTF-8", encoding.name()).replace("base", "Müller")).getBytes(encoding);
         assertThat(Sheet.isXml(file)).isTrue();
         assertThat(BidDocument.read("doc", file).wishes())
                 .map(it -> it.lot() + " " + it.quantity().orElseThrow() + " " + it.amount() + " " + it.reference())
