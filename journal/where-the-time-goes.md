@@ -102,3 +102,22 @@ Every part had passed alone, with one slice of the traders against 7 validators.
 ## The third question
 
 Rolls are now rarer, and clients have one budget for dials. Does the real day fit, calm and with 7 silent? Scaled-down days on one machine have no tunnel, which was what filled.
+
+## The second real day (bbc69b0d)
+
+With AVX-512, one run each. **My own mistake burdened these days and the one before.** I had prepared them with `--own-connections`, which gave every account a second, idle client for its few raw rows.
+That about doubled the connections, to near a validator's limit of 20,000 files. The option now has no effect on a real day.
+
+| real day | calm | 7 silent |
+| --- | --- | --- |
+| timely bids missed: all; programs and desks; cold commands and processes | 3,852; 3,738; 97 | 973; 351; 621 |
+| passed over for later bids | 87 | 570 |
+| typical wait, and programs' slowest 1%, ms | 115; 873 | 119; 877 |
+| rush wait, ms | 2,451 | 1,808 |
+| results, s | 4.00 | 6.92 |
+| awards after the result: half; 90%; all, ms | 77; 186; 1,455 | 77; 171; 7,732 |
+| CPU a bid, µs | 1,938 | 1,896 |
+
+Neither day collapsed, and every answer was right. On the calm day the tunnels were full from 4 s before the close, and six load hosts that ran late had 70% of the misses.
+Desks fell back to asking quorums at the close, and made 41 requests and 9 connections each until the result. That and the rolls left the opening 1.2 cores.
+With 7 silent, most misses were cold commands that had met a silent validator. I lost that day's samples by moving their file while it was open.
