@@ -2,6 +2,7 @@
 
 import hmac
 import secrets
+import socket
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -60,12 +61,21 @@ class Connection:
         with httpx.Client(base_url=self._api, timeout=timeout, trust_env=False, verify=False) as http:
             challenge = secrets.token_hex(16)
             proof = hmac.new(self._token.encode(), challenge.encode(), "sha256").hexdigest()
-            if proof not in http.get("proof", params={"challenge": challenge}).text:
+            if (
+                proof
+                not in http.get("proof", params={"challenge": challenge}, extensions={"trace": _send_at_once}).text
+            ):
                 raise Declined(
                     "no desk has this address. Use the one that 'gavel desk' printed: it is new at every start"
                 )
             headers = headers | {"authorization": f"Bearer {self._token}"}
             return http.request(method, path, json=body, headers=headers, extensions={"trace": _refuse_to_connect})
+
+
+def _send_at_once(event: str, info: dict[str, Any]) -> None:
+    """Older releases of httpx leave Nagle's algorithm on, which holds a request's body back for 40 ms."""
+    if event == "connection.connect_tcp.complete":
+        info["return_value"].get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
 
 def _refuse_to_connect(event: str, _: object) -> None:
