@@ -82,3 +82,22 @@ What is left is the JVM: 1.6 s of CPU, most of it first uses. The ahead-of-time 
 
 A later `bid set` has become slower. It now writes its shortcut after its read and not beside it, and checks its own rows in the extract. I did not time the two apart.
 The Python runs of the later build stopped because a practice cluster has room for about 50 such books. The script now gives its validators larger heaps.
+
+## Books from Python
+
+The same script, once, with everything on four cores of a busy machine, shortly before 5513750a. Milliseconds for 10,000 rows:
+
+| call | first three | later |
+| --- | --- | --- |
+| `set_book`, 100 times | 6,997, 3,259 and 2,996 | medians of ten from 730 to 628, and the hundredth 565 |
+| `put_book` | | 616 |
+| `book()` | 1,160 | 165 |
+
+So the cost is level, and the target of 500 ms is missed. Python's own part is 60 ms. The desk's profile is flat: sealing 28%, planning 13%, the exposure 10%, judging 8%, and indexing, the shortcut and the receipts about 6% each.
+Only sealing uses every core. The floor is about 60 ms of sealing on four cores, the validators' check of 10,000 proofs, and two round trips.
+
+The first book pays for the compiler. A desk now practises 16,000 sealings and not 1,000, which costs 6 s of one core at its start. In two runs each, that took the first book from 4.8 and 6.0 s to 3.2 and 3.7 s.
+The rest needs a practice of the planning and the store, which I did not build.
+
+A `put` of one row took 113 ms from Python and 49 ms through the desk's API. Debian's httpx leaves Nagle's algorithm on, and with it off both take the same.
+Two reads in a row can wait 150 ms for the next roll call, so the desk's `overview`, and with it Python's `lots()`, takes 265 ms.

@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
         description = "Serve a page for bidding, on this machine only, until stopped. Keep its address to yourself.",
         footer = "  gavel desk --account hydro")
 public final class DeskCommand extends TraderAction {
+    /** Enough for the optimising compiler, which takes a third off a first large book. */
+    private static final int PRACTICE_BIDS = 16_000;
+
     @Option(names = "--port", paramLabel = "N", description = "The port on 127.0.0.1. Default: any free one.")
     private int port;
 
@@ -25,6 +28,7 @@ public final class DeskCommand extends TraderAction {
 
     @Override
     protected Exit run(Client client, Trader trader) throws IOException, InterruptedException {
+        trader.warmUp(PRACTICE_BIDS);
         try (var past = new PastClusters(earlierClusters(), trader.folder());
                 var _ = new Resender(trader)) {
             shifts.begin(new Desk(client, trader, past, shifts));

@@ -213,8 +213,13 @@ public final class Trader {
 
     /** Has the JVM compile the sealing of bids, on another thread. It is optional, and shortens the first call with many. */
     public void warmUp() {
+        warmUp(PRACTICE_BIDS);
+    }
+
+    /** The same with so many practice bids, of which a thousand take about half a second. Only a process's first call does anything. */
+    public void warmUp(int bids) {
         if (!WARMED.getAndSet(true)) {
-            Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster(), PRACTICE_BIDS));
+            Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster(), bids));
         }
     }
 
