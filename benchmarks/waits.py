@@ -23,20 +23,18 @@ def describe(waits):
 
 
 def main(day, records):
-    bids = [(int(bid["at_ms"]), bid["account"], bid["flaw"]) for bid in csv.DictReader(open(Path(day) / "bids.csv"))]
-    together = Counter(bid[:2] for bid in bids)
-    singles, bursts, seconds, unknown = defaultdict(list), defaultdict(list), defaultdict(list), 0
+    bids = [(int(bid["at_ms"]), bid["account"]) for bid in csv.DictReader(open(Path(day) / "bids.csv"))]
+    together = Counter(bids)
+    singles, bursts, seconds = defaultdict(list), defaultdict(list), defaultdict(list)
     for history in Path(records).rglob("*history*.csv"):
         for row in csv.DictReader(open(history)):
-            at_ms, account, flaw = bids[int(row["row"]) - 1]
+            at_ms, account = bids[int(row["row"]) - 1]
             if not -90_000 <= at_ms <= -TIMELY_MS:
                 continue
             if row["answer"] == "acknowledged":
                 wait = int(row["answered_us"]) / 1000 - at_ms
                 seconds[at_ms // 1000].append(wait)
                 (bursts[at_ms, account] if together[at_ms, account] >= BURST else singles[at_ms // 1000]).append(wait)
-            elif not flaw and row["reason"] in ("", "closed"):
-                unknown += 1
     print("Waits in ms: median, 90%, 99%, 99.9% and longest")
     print("single bids:", describe(wait for waits in singles.values() for wait in waits))
     print("their last seconds:", "; ".join(describe(singles[second]) for second in sorted(singles)[-3:]))
@@ -45,7 +43,7 @@ def main(day, records):
     if bursts:
         print("each burst's last:", describe(max(waits) for waits in bursts.values()))
     worst = max(seconds, key=lambda second: percentile(sorted(seconds[second]), 0.999))
-    print(f"rush wait {percentile(sorted(seconds[worst]), 0.999)} ms, at {worst} s; {unknown} missed")
+    print(f"rush wait {percentile(sorted(seconds[worst]), 0.999)} ms, at {worst} s")
 
 
 if __name__ == "__main__":

@@ -278,6 +278,7 @@ A lane whose process keeps up now stops after 3 s without a certificate, where i
 | --- | --- | --- |
 | `SlowNoticesTest` | it wants the first notice to tell of a wait of over 200 ms, where it wanted three notices in one packet | [the outlook](standbys.md#the-outlook) has replaced those |
 | `ClientPolicyTest`'s counts of requests | they leave standbys out, which cost a port a quarter of a request there and two packets | each bid has one by design. The limits are the same |
+| `StandbyTest.noWordKeepsTheCopiesFromTheClose`, of the client | it wants the four copies within 320 ms, and not 440 | they now go sooner, and a fifth followed within the old time |
 | the rehearsal's `sit_with_notice` | its notices ask for the longest wait, and name every validator as a laggard | it is the worst that a liar can now say |
 | `LotsFileTest`'s bad quantities | the first is 1,000,001 where it was 0, and the range in the message starts at 0 | a lot may now offer 0 MW |
 | the lists of commands in `StaleAnswersTest` and `FollowingHandoversTest` | they gain `bid put` and the exchange's new commands | each must name every command. That showed a draft being made for a cluster that had handed over |

@@ -93,7 +93,25 @@ So the tail is now 40 to 110 ms above the median, and **the median is what stand
 then wait five times as long as they run. Stopping it would buy perhaps 50 ms, for over a second of the results.
 
 Packets did not fall: 48,000 segments a second at the peak, against 46,000. The standby takes what the outlook saves. So a client now sends none once receipts take 120 ms, where that run had 150.
+The next real day still filled the tunnels from 4 s before the close, so in the last 8 s the limit is 80 ms. Neither figure was measured by itself, and on such machines the peak then has no standbys.
 Mid-day, the end of waves and the standbys together took the core thread from 0.23 to 0.35 of a core, and the segments from 15,000 to 19,000.
+
+## Over real TCP on one machine
+
+`benchmarks/distant-day.sh --validators 7 --scale 0.03 --seconds 20 --burst 3000`, with `STALLS=1.5` and with `LOSS=0.5 JITTER=5`, side by side on 32 AMD cores without AVX-512. 7bd4e54a and 12c80e77 ran in turn, three times each.
+Others' changes lie between them. The validators had only 15 s of their warm-up, and the host kept two of the new build's runs and one of the old waiting for its cores.
+
+| | before | after |
+| --- | --- | --- |
+| stalls: the 99.9th percentile in each of the last three seconds, ms | 211 to 310 | 120 to 153 in seven of nine, and 209 and 266 |
+| stalls: the rush wait | 357, 688, 341 | 588, 333, 266 |
+| loss: the 99.9th percentile in those seconds | 185 to 267 | 188 to 333 |
+| loss: the rush wait | 446, 298, 299 | 744, 512, 383 |
+| CPU per bid, µs | 2,406 to 2,830 | 2,659 to 3,085 |
+| packets, thousands | 401 to 414 | 461 to 482 |
+
+So the standby halves the tail from stalls, for a tenth more CPU and a sixth more packets. **It does nothing for lost packets,** and the rush wait under loss was worse in all three runs. Each of those was the day's first second, in which clients
+were still connecting and code was cold, and the cause was not traced. A lost receipt is still found only by the client's timer, which an outlook lengthens.
 
 ## The storm of handshakes
 
@@ -109,9 +127,12 @@ Three handshakes that nobody answers count too. Dead validators alone give no si
 | failing a dial at once when there is no turn | a reader would run through all validators in a moment, and fail. It waits up to 5 s, as for a slow network |
 | the budget at all times, for every client | the exchange's orders must reach every validator just then, and a slow line gives the same signs |
 
+With the budget, and with rarer rolls, the next real day did not collapse. It missed 3,852 bids when calm and 973 with 7 gone. In the latter, 621 were cold commands'. By reading, their handshakes and rolls wait for the sixteenth of the cores that reads keep,
+and each dials up to four validators since it cannot tell a busy one from a dead one. TCP's own handshake could tell it that, and is the next thing to try.
+
 ## Connections and lost packets
 
-- **A request waits for whichever connection opens** (`Berth`). A large book used to give 1,024 entries to each validator that it dialled, and a third of those were dead. A first bid went to one of its two handshakes blindly.
+- **A request waits for whichever connection opens** (`Berth`). A large book used to give 1,024 entries to each validator that it dialled, and a third of those were dead. A first bid went to one of its two handshakes blindly. No day of books has been timed with this.
 - **A burst's connections are pinged every 50 ms until its receipts come.** TCP waits 200 ms for a lost last packet, but a later one shows the loss in a round trip.
   A lower `TCP_RTO_MIN_US` would do that for every reply. It needs Linux 6.15, and would resend packets just when a tunnel's queue is long, so it was not built.
 - **A burst of 3,000 is not spread wider.** It already goes over all five connections, and costs 30 to 70 ms more than one bid. A handshake takes 45 or more.

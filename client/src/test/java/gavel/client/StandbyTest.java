@@ -12,6 +12,8 @@ import gavel.protocol.bid.Entries;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The standby, and what a client makes of the outlook in a notice. */
 class StandbyTest extends OnScriptedCluster {
@@ -111,6 +113,20 @@ class StandbyTest extends OnScriptedCluster {
         assertThat(client.standbys).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20000, 2", "6000, 1"})
+    void aBusyClusterGetsNoStandbysInTheLastSeconds(long leftMs, int standbys) {
+        ManualTransport client = keeping();
+        client.runMs(ManualTransport.CLOSE_MS - leftMs - client.nowMs());
+        var _ = client.send(entry(1));
+        client.runMs(20);
+        notice(client, new Outlook(100, 0));
+
+        var _ = client.send(entry(2));
+
+        assertThat(client.standbys).hasSize(standbys);
+    }
+
     @Test
     void noWordKeepsTheCopiesFromTheClose() {
         ManualTransport client = keeping();
@@ -119,7 +135,7 @@ class StandbyTest extends OnScriptedCluster {
         client.runMs(20);
         notice(client, new Outlook(Integer.MAX_VALUE, 0));
 
-        client.runMs(420);
+        client.runMs(300);
 
         assertThat(client.requests).hasSize(Math.min(SIZE, 5));
     }

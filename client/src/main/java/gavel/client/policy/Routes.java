@@ -30,6 +30,9 @@ public final class Routes {
     /** Validators whose receipts take longer have no time for standbys. */
     private static final int STRAINED_MS = 120;
 
+    private static final int STRAINED_AT_THE_PEAK_MS = 80;
+    private static final long PEAK_NS = TimeUnit.SECONDS.toNanos(8);
+
     private static final int MOST_BURST_LISTENERS = 64;
 
     private static final double RECEIPT_ROUND_TRIPS = 5.75;
@@ -257,8 +260,12 @@ public final class Routes {
         return expectedMs > BUSY_MS && transport.monotonicNs() - outlookNs < Route.HEARSAY_NS;
     }
 
-    boolean isStrained() {
-        return expectedMs > STRAINED_MS && transport.monotonicNs() - outlookNs < Patience.MEMORY_NS;
+    /** Whether they have no time for standbys. In the last seconds the load grows faster than outlooks can tell. */
+    boolean isStrained(long untilCloseNs) {
+        long ageNs = transport.monotonicNs() - outlookNs;
+        return untilCloseNs < PEAK_NS
+                ? expectedMs > STRAINED_AT_THE_PEAK_MS && ageNs < Route.HEARSAY_NS
+                : expectedMs > STRAINED_MS && ageNs < Patience.MEMORY_NS;
     }
 
     /** Whether none answers and none is being dialled, so that only a new one can help. */

@@ -27,7 +27,7 @@ final class Standby implements Errands.Listener {
 
     /** Sends what {@code first} carries to a second validator, if that is worth a request. */
     void backUp(Attempt first) {
-        if (!delivery.deadline.isInTheRush() || routes.isStrained()) {
+        if (!delivery.deadline.isInTheRush() || routes.isStrained(delivery.deadline.untilCloseNs())) {
             return;
         }
         if (!delivery.isBurst()) {

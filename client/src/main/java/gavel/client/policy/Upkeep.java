@@ -89,7 +89,7 @@ public final class Upkeep {
         closesNs.headSet(transport.wallNs() - SPARES_BY_NS).clear();
         Long nextNs = closesNs.ceiling(transport.wallNs() - ROUND_NS);
         long leftNs = nextNs == null ? Long.MAX_VALUE : nextNs - transport.wallNs();
-        if (leftNs > ROUND_NS && !routes.isSlow()) {
+        if (leftNs > (routes.isBusy() ? 3 * ROUND_NS : ROUND_NS) && !routes.isSlow()) {
             tend(leftNs);
         }
         if (kept || !closesNs.isEmpty() || !linked().isEmpty()) {
