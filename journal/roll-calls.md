@@ -17,7 +17,7 @@ Only the last was built.
 | Counts alone | The caller could show an entry that no lane has in place of one that it hides. |
 | **Each validator calls the roll for its own askers** | No leader and no stored state. Freshness is causal: a signer notes its tips after it has seen the salts. It costs nothing while nobody asks, and little in a small shard. But the cost of calls grows with n², which the first run showed. |
 
-The five holes became these rules, and the simulator has a planted bug for each but the fourth. All eight planted bugs are caught, seven of them within four days and one in 76.
+The five holes became these rules, and the simulator has a planted bug for each but the fourth. All eight planted bugs are caught, six of them within four days and two in 44.
 
 | hole | rule here |
 | --- | --- |
@@ -69,6 +69,22 @@ Then, once answers were slow, readers asked 8 validators within 750 ms and turne
 | one more validator at a time, 1.5 s apart once one is busy, and a quorum only after 9 s, or 25 s in a slow rush | a reader's traffic falls as answers slow |
 
 They went in together, so no gain was measured alone. If calls still cost too much, validators should share them: each would send its askers to one caller for that moment, which makes the cost linear in n.
+
+## The second run
+
+Every answer was right and the cluster stayed up, but it missed 3,852 bids. No bare day ran on the same machines, so the share of the processors that reads took is not known.
+
+| | measured | target |
+| --- | --- | --- |
+| requests for a program's row, nearly all of them bids and their copies | 1.80 | 1.2 |
+| requests and connections for a cold command's row | 5.63 and 1.88 | |
+| a cold command: the median, and the 99th percentile | 0.52 s and 2.8 s | 1 s |
+| the same for real processes: the 99th percentile | 5.9 s | 1 s |
+
+Searches took 0.37 of a core from 3 s before the close. Who sent them was not traced. One source is a push that a folder cannot take whole, so a watch now leaves an auction's entries alone from then on.
+A desk also waits for the end by pushes whenever a page is open. Neither change has been measured.
+
+Rolls go on through the opening. Each desk made 41 requests on 9 new connections after the close, probably most of them to read its statement by a search. And 26 of 364 real commands missed, one after waiting 14 s, for no traced cause.
 
 ## What remains of the old way
 

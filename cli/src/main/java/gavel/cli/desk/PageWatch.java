@@ -43,7 +43,11 @@ final class PageWatch {
 
     /** The last push, if a page is open and the next is not overdue. */
     synchronized Optional<Extract> current() {
-        return started.flatMap(it -> it.watch().current());
+        return started.flatMap(it -> it.watch().latest());
+    }
+
+    private synchronized boolean isOpen() {
+        return started.isPresent();
     }
 
     /** Whether a page is open, and no validator pushes. */
@@ -60,7 +64,7 @@ final class PageWatch {
             Optional<AuctionInfo> known = trader.knownAuctions().stream()
                     .filter(it -> it.id().equals(auction))
                     .findFirst();
-            if (known.isEmpty() || (current().isEmpty() && !isLate())) {
+            if (known.isEmpty() || !isOpen()) {
                 return Optional.empty();
             } else if (known.get().hasEnded()) {
                 return known;

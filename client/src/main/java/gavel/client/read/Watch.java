@@ -7,6 +7,7 @@ import gavel.client.net.Call;
 import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.roll.Extract;
@@ -38,6 +39,7 @@ public final class Watch implements AutoCloseable {
     /** A view that is so much older than it should be is not called current. */
     private static final Duration LATE = Duration.ofSeconds(5);
 
+    private static final Duration CLOSING = Duration.ofSeconds(3);
     private static final Duration LOOK = Duration.ofSeconds(5);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(32);
     private static final Duration LONGEST_PROMPT_PAUSE = Duration.ofSeconds(8);
@@ -90,9 +92,19 @@ public final class Watch implements AutoCloseable {
         return this;
     }
 
-    /** The last extract that the keeper has taken whole, unless the next is overdue. */
+    /** The last extract, if the keeper has taken it whole and the next is not overdue. */
     public Optional<Extract> current() {
+        return latest().filter(push -> push.schedule().auctions().stream().noneMatch(it -> isClosing(it, push)));
+    }
+
+    /** Like {@link #current}, but the keeper may have left out the entries of an auction that is closing. */
+    public Optional<Extract> latest() {
         return kept.filter(this::isRecent).map(Pushed::extract);
+    }
+
+    /** A keeper leaves such an auction's entries alone. Taking them can lead to a search or to questions for receipts, at the worst time. */
+    public static boolean isClosing(AuctionInfo auction, Extract push) {
+        return !auction.hasEnded() && push.throughNs() > auction.closeNs() - CLOSING.toNanos();
     }
 
     /** The validator that has lately shown that a quorum works, if one has. */

@@ -10,7 +10,6 @@ import gavel.protocol.roll.Cursor;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.Own;
 import gavel.protocol.roll.RollQuestion;
-import gavel.protocol.roll.Schedule;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -57,10 +56,10 @@ record Extracts(Trader trader) {
                 .map(answer -> new Ahead(new Shown(answer.extract(), answer.question(), false), answer.asked()));
     }
 
-    /** Takes its entries in every unsettled auction, or else asks a quorum for them. Says whether the folder now has all. */
-    boolean keep(Schedule schedule, Optional<Shown> shown) {
+    /** Takes its entries in each of these auctions that is unsettled, or else asks a quorum for them. Says whether the folder now has all. */
+    boolean keep(List<AuctionInfo> auctions, Optional<Shown> shown) {
         boolean whole = shown.isPresent();
-        for (AuctionInfo auction : schedule.auctions()) {
+        for (AuctionInfo auction : auctions) {
             if (!auction.hasEnded()) {
                 whole &= trader.auction(auction.id())
                         .survey

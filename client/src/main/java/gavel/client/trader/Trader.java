@@ -142,7 +142,8 @@ public final class Trader {
         keys.reload();
         Extracts extracts = new Extracts(this);
         Optional<Extracts.Shown> shown = extracts.read(Extracts.FEW);
-        return shown.map(Extracts.Shown::extract).filter(extract -> extracts.keep(extract.schedule(), shown));
+        return shown.map(Extracts.Shown::extract)
+                .filter(extract -> extracts.keep(extract.schedule().auctions(), shown));
     }
 
     void letGoOfPast() {

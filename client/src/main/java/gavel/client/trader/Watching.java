@@ -2,9 +2,11 @@ package gavel.client.trader;
 
 import gavel.client.read.RollReader;
 import gavel.client.read.Watch;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
+import java.util.List;
 import java.util.Optional;
 
 /** Keeps a folder current by a {@link Watch}. A push that shows nothing new costs nothing here. */
@@ -38,7 +40,10 @@ final class Watching implements Watch.Keeper {
         if (shown.isEmpty()) {
             var _ = trader.auctions();
         }
-        boolean whole = new Extracts(trader).keep(extract.schedule(), shown);
+        List<AuctionInfo> taken = extract.schedule().auctions().stream()
+                .filter(it -> !Watch.isClosing(it, extract))
+                .toList();
+        boolean whole = new Extracts(trader).keep(taken, shown);
         last = whole ? Optional.of(extract) : Optional.empty();
         changed.run();
         return whole;
