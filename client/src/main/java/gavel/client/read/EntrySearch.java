@@ -230,6 +230,10 @@ public final class EntrySearch {
                 checked = true;
                 continue;
             }
+            if (findings.count() >= extent.most()) {
+                // The search looks at the count only now and then, and further pages would come meanwhile.
+                throw new ClusterException(false, "there are more entries than were asked for");
+            }
             boolean news = shown == Findings.Shown.NEW_ENTRIES;
             if (news) {
                 advancedNs = System.nanoTime();
