@@ -91,7 +91,7 @@ class Auction:
         """
         given_ns = time.time_ns()
         answer = self._instruct("book", {"rows": self._encode(rows)}, allow, given_ns)
-        _require_confirmed(answer["verdict"], answer["reasons"])
+        _require_confirmed(answer["verdict"], answer.get("reasons", []))
         counts = {count: answer[count] for count in ("placed", "changed", "withdrawn", "unchanged")}
         return Booked(commit=answer.get("commit"), notes=answer.get("notes", []), **counts)
 

@@ -25,6 +25,8 @@ final class Saving {
     private static final String MISDATED =
             "it has a receipt, but its date is too early to be sure that it overrides what another machine gave before it: give it again";
 
+    private static final String CUT_OFF = ". If it is listed again, 'gavel bid again' from this folder takes a single bid or withdrawal for its line's last word";
+
     private final OwnAuction auction;
     private final Caller caller;
     private final Command.Stored stored;
@@ -107,6 +109,7 @@ final class Saving {
                 .isPresent();
         boolean isFinal = against.filter(Reason::isFinal).isPresent();
         String why = against.map(reason -> (isFinal ? "" : "not taken so far: ") + reason.explanation())
+                .map(text -> against.get() == Reason.CANCELLED ? text + CUT_OFF : text)
                 .orElse("it has no receipt yet");
         return new Saved.Row(
                 lot, line, slot, isFinal ? Verdict.REFUSED : Verdict.UNCONFIRMED, Optional.empty(), Optional.of(why));
