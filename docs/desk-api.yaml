@@ -299,7 +299,7 @@ components:
             amendments: {type: integer}
             amended: {type: array, items: {$ref: "#/components/schemas/Level"}}
             curtailed: {type: array, items: {$ref: "#/components/schemas/Level"}}
-            curtailedAt: {type: array, items: {type: string}}
+            curtailedAt: {type: array, items: {type: integer}}
         withdrawn: {type: array, items: {type: integer}}
         reason: {type: string}
     Level:

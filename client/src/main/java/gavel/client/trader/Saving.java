@@ -25,7 +25,8 @@ final class Saving {
     private static final String MISDATED =
             "it has a receipt, but its date is too early to be sure that it overrides what another machine gave before it: give it again";
 
-    private static final String CUT_OFF = ". If it is listed again, 'gavel bid again' from this folder takes a single bid or withdrawal for its line's last word";
+    private static final String CUT_OFF =
+            ". If it is listed again, 'gavel bid again' from this folder takes a single bid or withdrawal for its line's last word";
 
     private final OwnAuction auction;
     private final Caller caller;
