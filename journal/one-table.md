@@ -31,6 +31,13 @@ those numbers. One writer fills the table and the book under the book's lock, 64
 | one table (802a77b3) | 1,200 to 1,600 | 173 to 209 |
 | a row, a key and a key's sums in one cache line each (c30235e4) | 1,040 to 1,500 | 203 with a fifth of changes |
 
+On a quiet 32-core EPYC, with a fifth of changes and three JVMs each in turn, that is 2,830 to 3,260 ns at 3a8ab191, 2,280 to 2,810 with plain rows alone, and 990 to 1,270 at d12ab3a2.
+The last is 540 to 660 for the table, 290 to 380 for the book, and 150 to 240 for the register.
+
+**It costs the pages.** The old register kept a lot's rows together, and these lie in the order of filing. With first bids, sorting and hashing 1.5 million takes 280 to 650 ms against 220 to 400 with plain rows alone,
+and with half changes 550 to 700 against 350 to 420. That is on all cores, beside the opening. A model of the whole close, on a quiet machine, put pages and amounts at 600 to 630 ms against 415 to 450.
+Ranking the batches once, so that a lot sorts as plain numbers, came after that, and its gain is within the noise. Gathering each amount once for all passes brought the clearing back to what it was, or a fifth less.
+
 `PagedRows.set` had taken a lock for each word, so that the core could move an idle table's pages while a worker wrote it. Each table's owner now tells `HeapSpace` when no other thread can be writing.
 
 ## What was tried and dropped
@@ -87,6 +94,15 @@ The two floods are a sort, at 0.7 µs an entry at most, and the room bounds how 
 ## The restart
 
 `benchmarks/restart.py` keeps the stores of a day whose validators were killed at the close, and times their start.
+Five validators had four cores each of a quiet EPYC without AVX-512, and 1.5 million bids in the page cache. These are the seconds from the launch until the last of them, in three runs each.
+
+| | ports open | close entry | all filed | result |
+| --- | --- | --- | --- | --- |
+| 3a8ab191 | 3.0, 3.2, 3.2 | 4.1, 4.7, 4.6 | 10.3, 11.4, 12.7 | 18.0, 19.5, 21.9 |
+| d12ab3a2 | 3.1, 3.3, 3.5 | 3.6, 3.8, 4.2 | 7.2, 7.8, 8.4 | 10.7, 11.0, 12.3 |
+
+**The target of 6 s is missed.** Each build played its own day, and the older left far more shares to make, so only the step to "all filed" is the table's gain. The later one took 38 to 44 core-seconds until
+the settlement, of which the compilers had 17 to 20. Four cores have 24 in 6 s, and the first 3 s are mostly one thread's. The work without the compilers and the start is about 15 core-seconds, so the roofline of this design is about 4 s.
 
 A profile of two validators on four cores gave each 33 to 39 core-seconds until the settlement:
 
@@ -99,7 +115,7 @@ A profile of two validators on four cores gave each 33 to 39 core-seconds until 
 | the core's thread. Half of it is charging its own earlier lane's room, which with 21 lanes is a tenth as much | 3 |
 | the collector | 1.5 |
 
-- Loading RocksDB, Netty's native libraries and the codecs on other threads took 0.6 s from the main thread.
+- Loading RocksDB, Netty's native libraries and the codecs on other threads moves 0.6 s of work. The ports opened no sooner above, where the later build also has more to load, so that gain is not shown.
 - An ahead-of-time cache of classes took 1.2 s from it, and 3 core-seconds in all. It needs a training run for each installation, and a flag: a cache that was trained with the first compiler alone keeps its methods there,
   and filing then took twice as long. With profiles from a full run the optimising compiler did more work and not less. Not built.
 - What is left is mostly compiling, and a cache of machine code is the cure. Java 25 has none.
