@@ -30,6 +30,18 @@ In 28 of those 36 the step was begun again, and each kind of step at least twice
 Each day was listed once, and the postponed one twice. No published folder changed its inode. The ledger, the settlements and the awards each came to the 2,950.00 that the bids imply, and all six audits passed in one chain.
 Prometheus 2.42 saw all 12 alerts fire and end, with the rules' waits removed and two thresholds lowered. `promtool test rules` checks the real thresholds. It was one run, and no power loss was tried.
 
+## Speed
+
+`benchmarks/calendar-speed.sh` settles a day of megawatts and times one round. Each size ran once, on four cores that the command shared with four validators, on a busy machine.
+
+| options | bids | files of awards | public | settlement and awards, synced | evidence | audit | most memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--scale 0.1 --accounts 40000` | 150,000 | 27,534 | 0.4 s | 5.1 s | 10.0 s | 5.5 s | 1.6 GB |
+| `--scale 0.15 --accounts 70000` | 225,000 | 43,250 | 0.3 s | 6.3 s | 11.9 s | 7.6 s | 2.3 GB |
+
+So over 40,000 traders' awards take far less than the minute that was wanted, at 15% of the standard day's bids. The standard day itself and ten times that were not run, for lack of a free machine.
+If all of the step's time grew with the bids, the standard day's would be 42 s. It reads the rows twice, so taking the settlement from the awards' reading is the first thing to try if that proves slow.
+
 ## Not built
 
 The awards are a CSV file for each trader, with no statement of its balance. Nothing is published again after a curtailment. There is no systemd unit for the command.
