@@ -68,6 +68,27 @@ class CapacityCommandsTest extends Market {
     }
 
     @Test
+    void anAmendmentSaysThatAWithdrawnLotIsNotBackOnSale() throws IOException {
+        enrol("trip");
+        ok("exchange list %s --name trip --close +1h", file("lots", OFFER));
+        ok("exchange withdraw-lots trip back");
+        assertThat(ok("exchange amend trip %s", offers("cut,70", "back,0"))).contains("1 lot of trip to 70 MW");
+
+        Ran amended = run("exchange amend trip %s", offers("cut,60", "back,10"));
+        assertThat(amended.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(amended.out()).contains("1 lot of trip to 60 MW");
+        assertThat(amended.err()).contains("\"back\"", "withdrawn", "--relist");
+    }
+
+    @Test
+    void anotherDaysLotIsNamedWhole() throws IOException {
+        String lot = "10YGB----------A_10YBE----------2_20270302T2300Z_60";
+        enrol("day");
+        ok("exchange list %s --name day --close +1h", file("lots", OFFER));
+        assertThat(refused("exchange amend day %s", offers(lot + ",5"))).contains(lot);
+    }
+
+    @Test
     void aPostponementKeepsAnAmendmentWhereItsFileHasTheOldFigure() throws IOException {
         enrol("later");
         ok("exchange list %s --name later --close +1h", file("lots", OFFER));

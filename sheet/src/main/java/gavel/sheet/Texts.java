@@ -16,7 +16,9 @@ public final class Texts {
     private static final String FORMULA = "(?=['\" ]*[=+\\-@＝＋－＠\\t\\r])";
     private static final Pattern LIVE = Pattern.compile(CELL_START + FORMULA);
     private static final Pattern DEFUSED = Pattern.compile(CELL_START + "'" + FORMULA);
-    private static final int SHOWN = 40;
+
+    /** The longest name of a lot or an account, since such names may differ only at their ends. */
+    private static final int SHOWN = 64;
 
     private Texts() {}
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -44,7 +45,7 @@ final class CapacityOrders {
                     "Change the MW that lots offer, before the close. The auction keeps its id, and all bids stand.",
             footer = "  gavel exchange amend 2027-03-01 capacity.csv")
     static final class Amend extends UrgentAction {
-        record Amended(Digest auction, List<Offer> lots) {}
+        record Amended(Digest auction, List<Offer> lots, List<Offer> withdrawn) {}
 
         @Parameters(
                 index = "0",
@@ -71,16 +72,32 @@ final class CapacityOrders {
                                     "the lots will be amended",
                                     "The lots may be amended, but they may still be sold as they were")
                             + " If you postpone it, put these MW in the file of lots."));
+            AuctionInfo now = Futures.await(client.reader().auction(id.toString()));
+            Map<Boolean, List<Capacity.Level>> byWithdrawal =
+                    levels.stream().collect(Collectors.partitioningBy(level -> now.isWithdrawn(level.lot())));
+            Amended done = new Amended(
+                    id,
+                    offers(listing, byWithdrawal.getOrDefault(false, List.of())),
+                    offers(listing, byWithdrawal.getOrDefault(true, List.of())));
             print(
-                    new Amended(id, offers(listing, levels)),
+                    done,
                     out -> out.printf(
                             inTime
                                     ? "Amended %s of %s to %d MW in all. All bids stand.%n"
                                     : "%s of %s offered these %d MW already.%n",
-                            Words.count(levels.size(), "lot"),
+                            Words.count(done.lots().size(), "lot"),
                             listing.name(),
-                            levels.stream().mapToLong(Capacity.Level::mw).sum()));
-            return Exit.OK;
+                            done.lots().stream().mapToLong(Offer::offeredMw).sum()));
+            List<Offer> unsold =
+                    done.withdrawn().stream().filter(lot -> lot.offeredMw() > 0).toList();
+            if (unsold.isEmpty()) {
+                return Exit.OK;
+            }
+            note("The file gives MW to %s, first %s. A withdrawn lot is not sold, unless you postpone with --relist."
+                    .formatted(
+                            Words.count(unsold.size(), "withdrawn lot"),
+                            Texts.quote(unsold.getFirst().lot())));
+            return Exit.FAILED;
         }
     }
 
