@@ -44,6 +44,8 @@ final class Checker {
 
     private record Given(Call call, Word word) {}
 
+    private static final long SECOND_US = 1_000_000;
+
     private final Recording day;
     private final List<Row> ranked;
     private final Map<String, List<Row>> bySlot;
@@ -89,7 +91,7 @@ final class Checker {
             }
             Word word = given.word;
             boolean opened = row.counted() && row.amount() == word.amount() && row.mw() == word.mw();
-            boolean sealed = row.amount() == 0 && (barred || (given.call.verb() == Verb.SET && !row.counted()));
+            boolean sealed = row.amount() == 0 && (barred || (given.call.verb().isBook() && !row.counted()));
             boolean placed =
                     row.account().equals(given.call.account()) && row.lot().equals(word.lot());
             require(placed && (opened || sealed), Promise.AS_SENT, row, given);
@@ -106,10 +108,17 @@ final class Checker {
     private void checkCall(Call call) {
         boolean barred = day.suspendedUs().containsKey(call.account());
         require(call.told() != Told.CRASHED, Promise.NO_CRASH, call);
+        // The machine cannot have heard the time before the auction opened.
+        long sinceOpeningUs = call.beganUs() - Schedule.OPENS_MS * 1000;
+        long earlyUs = 3 * SECOND_US + (call.endedUs() - call.beganUs()) + sinceOpeningUs / 9;
+        require(
+                call.told() != Told.DONE || call.overridesBeforeUs() >= call.beganUs() - earlyUs,
+                Promise.LATEST_STANDS,
+                call);
         for (Receipt receipt : call.receipts()) {
             Given given = bids.get(receipt.deposit());
             // A book's row ranks from its commit, and so may rank later than its own receipt.
-            boolean ofBook = given != null && given.call.verb() == Verb.SET;
+            boolean ofBook = given != null && given.call.verb().isBook();
             Predicate<Row> honours =
                     row -> row.deposit() == receipt.deposit() && (ofBook || row.stampUs() <= receipt.stampUs());
             require(
@@ -136,7 +145,7 @@ final class Checker {
             }
         }
         require(
-                call.verb() != Verb.SET
+                !call.verb().isBook()
                         || bidsOf(call).map(this::counted).distinct().count() <= 1,
                 Promise.BOOKS_ARE_WHOLE,
                 call);
@@ -205,7 +214,7 @@ final class Checker {
         }
     }
 
-    /** What stands on a line must come from a possible instruction that had not ended when a certain one began. */
+    /** What stands on a line must come from a possible instruction that no certain one overrides. */
     private void checkLine(
             List<Given> line,
             Set<Long> standing,
@@ -216,20 +225,24 @@ final class Checker {
         List<Given> stand = line.stream()
                 .filter(given -> standing.contains(given.word.deposit()))
                 .toList();
-        line.stream()
-                .filter(certain)
+        List<Given> certainOnes = line.stream().filter(certain).toList();
+        Predicate<Given> survives = given -> certainOnes.stream().noneMatch(other -> overrides(other, given.call));
+        Stream<Given> sources =
+                stand.isEmpty() ? line.stream().filter(given -> given.word.deposit() == 0) : stand.stream();
+        certainOnes.stream()
                 .max(comparingLong(given -> given.call.beganUs()))
-                .ifPresent(last -> {
-                    Stream<Given> sources =
-                            stand.isEmpty() ? line.stream().filter(given -> given.word.deposit() == 0) : stand.stream();
-                    require(
-                            sources.filter(possible).anyMatch(given -> given.call.endedUs() >= last.call.beganUs()),
-                            promise,
-                            witness,
-                            stand,
-                            last);
-                });
+                .ifPresent(last -> require(sources.anyMatch(possible.and(survives)), promise, witness, stand, last));
         require(stand.size() <= 1, promise, witness, stand);
+    }
+
+    /** Between folders, a direct instruction lasts a second at least, and holds to the time in its answer only if it is saved. */
+    private static boolean overrides(Given later, Call earlier) {
+        if (later.call.machine().equals(earlier.machine())) {
+            return earlier.endedUs() < later.call.beganUs();
+        }
+        long endedUs = Math.max(earlier.endedUs(), earlier.beganUs() + (earlier.verb().isDirect() ? SECOND_US : 0));
+        return (!later.call.verb().isDirect() || later.word.told() == Told.DONE)
+                && endedUs < later.call.overridesBeforeUs();
     }
 
     /** A bid, or a book's sweep, has counted if the rows say so. A withdrawal's row does not name it. */

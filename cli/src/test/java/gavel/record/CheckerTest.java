@@ -118,7 +118,40 @@ class CheckerTest {
                 .contains(broken);
     }
 
+    /** Ann puts one line at -9 s and at -5 s, and the first bid stands. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            given before the time in the answer,  there, DONE,        -7000000,  false
+            given within a second of that time,   there, DONE,        -8500000,  true
+            an answer with too early a time,      there, DONE,        -20000000, false
+            an unconfirmed put promises no time,  there, UNCONFIRMED, -7000000,  true
+            one folder keeps its order,           here,  UNCONFIRMED, -20000000, false
+            """)
+    void anEarlierPutStandsOnlyWithinTheMargins(String what, String machine, Told told, long beforeUs, boolean sound) {
+        List<Word> first = List.of(new Word("north", 1, 40, 0, 101, Told.DONE));
+        List<Word> second = List.of(new Word("north", 1, 30, 0, 102, told));
+        Recording day = new Recording(
+                List.of(new Lot("north", 10, 0)),
+                List.of(
+                        new Call("ann", "here", Verb.PUT, -9_000_000, -8_999_000, -9_000_000, first, Told.DONE, List.of(), ""),
+                        new Call("ann", machine, Verb.PUT, -5_000_000, -4_999_000, beforeUs, second, told, List.of(), "")),
+                Map.of(),
+                0,
+                500,
+                List.of(Map.of("north", 40L)),
+                List.of(
+                        new Row("ann", "north", "a", 40, 0, 101, -8_999_500, "1", "won", 0),
+                        new Row("ann", "north", "b", 30, 0, 102, -4_999_500, "2", "withdrawn", 0)),
+                List.of(new Account("ann", 1000, 960, 0, 40)),
+                0);
+
+        assertThat(Checker.check(day))
+                .as(what)
+                .extracting(Checker.Breach::promise)
+                .isEqualTo(sound ? List.of() : List.of(Promise.LATEST_STANDS));
+    }
+
     private static Call call(String account, Verb verb, long beganUs, List<Receipt> receipts, Word... words) {
-        return new Call(account, account, verb, beganUs, beganUs + 5, List.of(words), Told.DONE, receipts, "");
+        return new Call(account, account, verb, beganUs, beganUs + 5, beganUs, List.of(words), Told.DONE, receipts, "");
     }
 }

@@ -2,6 +2,7 @@ package gavel.record;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
@@ -9,8 +10,10 @@ import gavel.client.trader.NotSent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Put;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
+import gavel.client.trader.Saved;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Statement;
 import gavel.client.trader.Wish;
@@ -25,14 +28,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One of an account's folders, and the client that works in it. */
 interface Machine {
     /** {@code of} says what the trader was told of each word, and {@code bids} are as both clients write them in JSON. */
-    record Answer(Told told, Function<Word, Told> of, List<JsonNode> bids, String said) {
+    record Answer(Told told, Function<Word, Told> of, List<JsonNode> bids, String said, Optional<Long> overridesBeforeNs) {
+        Answer(Told told, Function<Word, Told> of, List<JsonNode> bids, String said) {
+            this(told, of, bids, said, Optional.empty());
+        }
+
         Answer(Told told, String said) {
             this(told, _ -> told, List.of(), said);
         }
@@ -52,6 +62,23 @@ interface Machine {
                         String.valueOf(word.line()),
                         Optional.empty()))
                 .toList();
+    }
+
+    /** A direct instruction's answer has a row for each word, or one for a whole book. */
+    private static Answer saved(JsonNode saved, List<Word> words, String said) {
+        List<Told> rows = saved.findValuesAsText("verdict").stream()
+                .map(verdict -> verdict.equals("saved") ? Told.DONE : Told.valueOf(verdict.toUpperCase(Locale.ROOT)))
+                .toList();
+        return new Answer(
+                rows.stream().allMatch(Told.DONE::equals) ? Told.DONE : Told.UNCONFIRMED,
+                word -> rows.get(rows.size() == 1 ? 0 : words.indexOf(word)),
+                List.of(),
+                said + saved.findValuesAsText("why") + saved.path("alerts"),
+                Optional.of(saved.required("overridesBeforeNs").asLong()));
+    }
+
+    private static String line(Word word) {
+        return word.line() == 0 ? "" : String.valueOf(word.line());
     }
 
     /** A program that keeps one {@code Trader}. */
@@ -74,8 +101,10 @@ interface Machine {
                     case WITHDRAW ->
                         send(new Request.Withdraw(words.stream()
                                 .map(word ->
-                                        BidName.onLine(word.lot(), word.line() == 0 ? "" : String.valueOf(word.line())))
+                                        BidName.onLine(word.lot(), line(word)))
                                 .toList()));
+                    case PUT -> await(bids.put(puts(words), Consent.NONE), words);
+                    case PUT_BOOK -> await(bids.putBook(wishes(words), Consent.NONE), words);
                     case LIST -> {
                         Statement list = bids.statement(Progress.NONE);
                         Told told = list.conclusion() == Outcome.Conclusion.CONFIRMED ? Told.DONE : Told.UNCONFIRMED;
@@ -97,6 +126,17 @@ interface Machine {
             } catch (RuntimeException e) {
                 return new Answer(Told.CRASHED, e + " at " + List.of(e.getStackTrace()));
             }
+        }
+
+        private static List<Put> puts(List<Word> words) {
+            Word first = words.getFirst();
+            return first.deposit() == 0
+                    ? List.of(Put.withdrawal(first.lot(), line(first)))
+                    : wishes(words).stream().map(Put::bid).toList();
+        }
+
+        private static Answer await(CompletableFuture<Saved> answer, List<Word> words) {
+            return saved(Json.mapper().valueToTree(Futures.join(answer)), words, "");
         }
 
         private Answer send(Request request) {
@@ -133,14 +173,12 @@ interface Machine {
                         case PLACE -> List.of("send", file(words, true), "--further");
                         case SET -> List.of("set", file(words, true));
                         case REPLACE -> List.of("replace", "--file", file(words, false));
-                        case WITHDRAW ->
-                            words.getFirst().line() == 0
-                                    ? List.of("withdraw", words.getFirst().lot())
-                                    : List.of(
-                                            "withdraw",
-                                            words.getFirst().lot(),
-                                            "--line",
-                                            words.getFirst().line());
+                        case WITHDRAW -> naming(words.getFirst(), "withdraw");
+                        case PUT ->
+                            words.getFirst().deposit() == 0
+                                    ? naming(words.getFirst(), "put", "--withdraw")
+                                    : List.of("put", "--file", file(words, true));
+                        case PUT_BOOK -> List.of("put", "--book", "--file", file(words, true));
                         case LIST, RESEND -> List.of("list");
                     });
             line.addAll(List.of("--json", "--account", folder, "--auction", RecordedDay.AUCTION));
@@ -155,6 +193,9 @@ interface Machine {
                 boolean refused = ran.exit() == 1 || said.contains("the book was not set");
                 return new Answer(unsent ? Told.NOTHING_SENT : refused ? Told.REFUSED : Told.UNCONFIRMED, said);
             }
+            if (verb.isDirect()) {
+                return saved(json, words, said);
+            }
             List<JsonNode> bids = json.findParents("slot");
             Told whole = ran.exit() == 0 ? Told.DONE : Told.UNCONFIRMED;
             Function<Word, Told> of = word -> bids.stream()
@@ -163,6 +204,11 @@ interface Machine {
                     ? Told.REFUSED
                     : whole;
             return new Answer(whole, of, bids, said);
+        }
+
+        private static List<String> naming(Word word, String... command) {
+            Stream<String> name = word.line() == 0 ? Stream.of(word.lot()) : Stream.of(word.lot(), "--line", line(word));
+            return Stream.concat(Stream.of(command), name).toList();
         }
 
         private Path file(List<Word> words, boolean referenced) throws IOException {

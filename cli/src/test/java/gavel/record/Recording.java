@@ -31,8 +31,18 @@ record Recording(
         REPLACE,
         WITHDRAW,
         SET,
+        PUT,
+        PUT_BOOK,
         LIST,
-        RESEND
+        RESEND;
+
+        boolean isBook() {
+            return this == SET || this == PUT_BOOK;
+        }
+
+        boolean isDirect() {
+            return this == PUT || this == PUT_BOOK;
+        }
     }
 
     enum Told {
@@ -62,13 +72,18 @@ record Recording(
     /** A bid in an answer, for which the trader holds a receipt. */
     record Receipt(String slot, long deposit, long stampUs, boolean stands) {}
 
-    /** One call of the library or one command. A book's last word is its sweep. */
+    /**
+     * One call of the library or one command. A book's last word is its sweep.
+     *
+     * @param overridesBeforeUs the time in a direct instruction's answer, and otherwise its start
+     */
     record Call(
             String account,
             String machine,
             Verb verb,
             long beganUs,
             long endedUs,
+            long overridesBeforeUs,
             List<Word> words,
             Told told,
             List<Receipt> receipts,

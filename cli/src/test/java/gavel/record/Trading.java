@@ -50,25 +50,16 @@ final class Trading {
                     .filter(one -> one.name().equals(last.lot()))
                     .findFirst()
                     .orElseThrow();
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(18)) {
                 case 0, 1, 2, 3 -> give(account, name, machine, Verb.PLACE, bids(1 + random.nextInt(3), random));
                 case 4, 5, 6 -> give(account, name, machine, Verb.REPLACE, List.of(bid(lot, last.line(), random)));
-                case 7 ->
-                    give(
-                            account,
-                            name,
-                            machine,
-                            Verb.WITHDRAW,
-                            List.of(Word.withdrawal(last.lot(), random.nextInt(3) == 0 ? 0 : last.line())));
-                case 8, 9 ->
-                    give(
-                            account,
-                            name,
-                            machine,
-                            Verb.SET,
-                            Stream.concat(bids(random.nextInt(12), random).stream(), Stream.of(Word.withdrawal("", 0)))
-                                    .toList());
+                case 7 -> give(account, name, machine, Verb.WITHDRAW, withdrawal(last, random));
+                case 8, 9 -> give(account, name, machine, Verb.SET, book(random));
                 case 10 -> give(account, name, machine, Verb.LIST, List.of());
+                case 11, 12 -> give(account, name, machine, Verb.PUT, List.of(bid(lot, last.line(), random)));
+                case 13, 14 -> give(account, name, machine, Verb.PUT, bids(1 + random.nextInt(3), random));
+                case 15 -> give(account, name, machine, Verb.PUT, withdrawal(last, random));
+                case 16 -> give(account, name, machine, Verb.PUT_BOOK, book(random));
                 default -> give(account, name, machine, Verb.RESEND, List.of());
             }
             long nowMs = clock.nowMs();
@@ -95,11 +86,21 @@ final class Trading {
         List<Word> answered = words.stream()
                 .map(word -> word.answered(answer.of().apply(word)))
                 .toList();
-        calls.add(new Call(account, name, verb, beganUs, endedUs, answered, answer.told(), receipts, answer.said()));
+        long overridesBeforeUs = answer.overridesBeforeNs().map(this::stampUs).orElse(beganUs);
+        calls.add(new Call(account, name, verb, beganUs, endedUs, overridesBeforeUs, answered, answer.told(), receipts, answer.said()));
     }
 
     long stampUs(long stampNs) {
         return Math.floorDiv(stampNs - closeNs, 1000);
+    }
+
+    private List<Word> book(Random random) {
+        return Stream.concat(bids(random.nextInt(12), random).stream(), Stream.of(Word.withdrawal("", 0)))
+                .toList();
+    }
+
+    private static List<Word> withdrawal(Word bid, Random random) {
+        return List.of(Word.withdrawal(bid.lot(), random.nextInt(3) == 0 ? 0 : bid.line()));
     }
 
     /** On different lines, and mostly on the first lots. */
