@@ -147,16 +147,17 @@ def test_awards_have_megawatts_deliveries_references_and_charges(market, desk, d
     ]
     assert (first.border, first.delivery_start.isoformat(), first.minutes) == ("DE>FR", "2027-03-02T00:00:00+01:00", 15)
     assert [(bid.reference, bid.filled) for bid in first.bids] == [("süd", 81), ("base", 19)]
-    with pytest.raises(Declined):
-        auction.withdraw_all()
-    assert standing(auction) == STANDING
 
+    # Before any call that would bring the desk's folder up to date.
     market.gavel(f"exchange curtail {auction.id} " + market.file("cut.csv", "lot,offered_mw\nfirst,60"))
     assert [(award.won_mw, award.left_mw, award.refund) for award in auction.awards()] == [
         (100, 60, Decimal("50.10")),
         (21, 21, 0),
         (None, None, 0),
     ]
+    with pytest.raises(Declined):
+        auction.withdraw_all()
+    assert standing(auction) == STANDING
 
     # A job that is run again must not bid in the next auction of this name.
     namesake = desk.auction(market.list(auction.name))
@@ -179,7 +180,7 @@ def test_a_postponed_book_is_not_said_to_stand(market, desk):
     old = desk.auction(market.list("storm", collateral="deposit"))
     old.set_book(rows)
     market.gavel("exchange cancel storm --reason storm")
-    for read in (old.withdraw_all, old.book, old.awards):
+    for read in (lambda: old.put(rows[:1]), old.withdraw_all, old.book, old.awards):
         with pytest.raises(Cancelled):
             read()
     new = desk.auction(market.list("storm", close="+3h", collateral="deposit"))

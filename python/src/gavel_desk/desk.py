@@ -154,6 +154,8 @@ class Auction:
 
     def _put(self, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Saved:
         answer = self._instruct("put", body, allow, given_ns)
+        if any(row["verdict"] == "refused" for row in answer["rows"]):
+            self._look_for_cancellation()
         whys = (f"{row['lot'] or 'the book'}: {row['why']}" for row in answer["rows"] if "why" in row)
         _require_confirmed(answer["conclusion"], [*answer["alerts"], *islice(whys, _MOST_REASONS)])
         return Saved([row["slot"] for row in answer["rows"]], _time(answer["overridesBeforeNs"]))
@@ -168,9 +170,12 @@ class Auction:
         try:
             return self._connection.post(self._path + path, body | {"allow": list(allow)}, given_ns)
         except Declined:
-            with suppress(Declined, Unconfirmed):
-                self._require_held(self._info())
+            self._look_for_cancellation()
             raise
+
+    def _look_for_cancellation(self) -> None:
+        with suppress(Declined, Unconfirmed):
+            self._require_held(self._info())
 
     def _wait_for(self, what: str, deadline: float) -> Any:
         outage = None

@@ -145,8 +145,8 @@ final class Desk {
 
     List<Award> awards(Digest auction) {
         Located found = locate(auction);
-        // The folder may not have heard of a curtailment.
-        boolean mayBeCut = found.auction().hasEnded() && listing(auction).hasDivisibleLots();
+        // The folder may not have heard of a curtailment, nor even of the end.
+        boolean mayBeCut = listing(auction).hasDivisibleLots();
         return found.trader().awards(mayBeCut ? agreedEnd(auction) : found.auction());
     }
 
