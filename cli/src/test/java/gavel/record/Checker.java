@@ -240,7 +240,8 @@ final class Checker {
         if (later.call.machine().equals(earlier.machine())) {
             return earlier.endedUs() < later.call.beganUs();
         }
-        long endedUs = Math.max(earlier.endedUs(), earlier.beganUs() + (earlier.verb().isDirect() ? SECOND_US : 0));
+        long endedUs =
+                Math.max(earlier.endedUs(), earlier.beganUs() + (earlier.verb().isDirect() ? SECOND_US : 0));
         return (!later.call.verb().isDirect() || later.word.told() == Told.DONE)
                 && endedUs < later.call.overridesBeforeUs();
     }

@@ -38,7 +38,8 @@ import java.util.stream.Stream;
 /** One of an account's folders, and the client that works in it. */
 interface Machine {
     /** {@code of} says what the trader was told of each word, and {@code bids} are as both clients write them in JSON. */
-    record Answer(Told told, Function<Word, Told> of, List<JsonNode> bids, String said, Optional<Long> overridesBeforeNs) {
+    record Answer(
+            Told told, Function<Word, Told> of, List<JsonNode> bids, String said, Optional<Long> overridesBeforeNs) {
         Answer(Told told, Function<Word, Told> of, List<JsonNode> bids, String said) {
             this(told, of, bids, said, Optional.empty());
         }
@@ -100,8 +101,7 @@ interface Machine {
                                 .toList()));
                     case WITHDRAW ->
                         send(new Request.Withdraw(words.stream()
-                                .map(word ->
-                                        BidName.onLine(word.lot(), line(word)))
+                                .map(word -> BidName.onLine(word.lot(), line(word)))
                                 .toList()));
                     case PUT -> await(bids.put(puts(words), Consent.NONE), words);
                     case PUT_BOOK -> await(bids.putBook(wishes(words), Consent.NONE), words);
@@ -207,7 +207,8 @@ interface Machine {
         }
 
         private static List<String> naming(Word word, String... command) {
-            Stream<String> name = word.line() == 0 ? Stream.of(word.lot()) : Stream.of(word.lot(), "--line", line(word));
+            Stream<String> name =
+                    word.line() == 0 ? Stream.of(word.lot()) : Stream.of(word.lot(), "--line", line(word));
             return Stream.concat(Stream.of(command), name).toList();
         }
 

@@ -87,7 +87,17 @@ final class Trading {
                 .map(word -> word.answered(answer.of().apply(word)))
                 .toList();
         long overridesBeforeUs = answer.overridesBeforeNs().map(this::stampUs).orElse(beganUs);
-        calls.add(new Call(account, name, verb, beganUs, endedUs, overridesBeforeUs, answered, answer.told(), receipts, answer.said()));
+        calls.add(new Call(
+                account,
+                name,
+                verb,
+                beganUs,
+                endedUs,
+                overridesBeforeUs,
+                answered,
+                answer.told(),
+                receipts,
+                answer.said()));
     }
 
     long stampUs(long stampNs) {
