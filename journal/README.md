@@ -145,6 +145,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | **Checks, each by a model that wrote none of the code** | |
 | [An oracle with no exceptions](oracle-with-no-exceptions.md) | the model of the new manual, what it says of 5.0.0, and what each round of the search found |
 | [A trader's trial of 6.0.0](trader-trial-of-6.md) | what a model tester found through every interface, and two finds that stay as rules |
+| [A trial of going live](trial-of-going-live.md) | keys, capacity changes, documents and the calendar, from the manual |
 | [A second reading of 6.0.0](second-reading-of-6.md) | the changed tests, and three arguments |
 | [A reading of the speed work](reading-the-speed-work.md) | rolls, the close, direct instructions and the exchange's keys, with three finds |
 | [The promises](promise-check.md) | the first check of the promises under faults |
