@@ -121,3 +121,7 @@ That about doubled the connections, to near a validator's limit of 20,000 files.
 Neither day collapsed, and every answer was right. On the calm day the tunnels were full from 4 s before the close, and six load hosts that ran late had 70% of the misses.
 Desks fell back to asking quorums at the close, and made 41 requests and 9 connections each until the result. That and the rolls left the opening 1.2 cores.
 With 7 silent, most misses were cold commands that had met a silent validator. I lost that day's samples by moving their file while it was open.
+
+## The fourth question
+
+With quiet desks and no second set of connections, what does the real day miss? And how does the bare day compare with 5.0.0's, calm and with 7 silent, on the same machines and the same rows?
