@@ -148,6 +148,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [A trial of going live](trial-of-going-live.md) | keys, capacity changes, documents and the calendar, from the manual |
 | [A second reading of 6.0.0](second-reading-of-6.md) | the changed tests, and three arguments |
 | [A reading of the speed work](reading-the-speed-work.md) | rolls, the close, direct instructions and the exchange's keys, with three finds |
+| [A trial of direct instructions](trial-of-direct-instructions.md) | puts, reads and awards through every interface, and the record of real clients with puts |
 | [The promises](promise-check.md) | the first check of the promises under faults |
 | [The secrecy argument](secrecy-review.md) | the argument, read against the code |
 | [The protocol of ticks](tick-review.md) | the safety of votes, acks and stamps |

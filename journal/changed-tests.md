@@ -314,3 +314,10 @@ A [second reader](reading-the-speed-work.md) read each change from "A bid is tim
 | `IdleTablesTest`, `FloodHeapTest`, `SetRulesTest`, `MarkRulesTest`, the planted bugs, `SlowNoticesTest`, `ClusterClockTest`, `RefillingTest`, `LotsFileTest`, `RealDayTest`, the faults that meet rolls | as strict, for the code as it now is |
 | `CheckerTest` at 400 ms | stricter |
 | the simulator's two false alarms | sound, by the code; the seeds were not replayed. A spare is on disk and is served. A report counts again once anyone hears it, and every cut that could be attested is still checked. One that travels only inside another message does not count as heard |
+
+## Direct instructions in the record
+
+| test | change |
+| --- | --- |
+| `cli/src/test/record` | A third of its calls are now [direct instructions](trial-of-direct-instructions.md#the-record-of-real-clients), so a seed gives other bids under the same faults. The order of instructions is judged by promise 8's margins where one of the two is direct, and as before otherwise |
+| Python's `test_awards_have_megawatts_deliveries_references_and_charges` | The same assertions, but the curtailment comes before the reads that hid a stale answer |
