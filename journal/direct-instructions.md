@@ -41,7 +41,7 @@ In the last two minutes a time of up to 3 minutes now serves. It costs up to 19 
 | A stale row was placed after a postponement | Only the read revealed the cancelled listing, so its skipped past was not recalled. Books had the same hole. |
 | A cold put failed on a line with 2.5 s of delay | The question for the time alone gave up early. Rolls replaced it. |
 
-Two runs on seeds from 3,100,000, before and after the last of these fixes, had 6,800 histories for `money` that ran to the end, and 1,200 for `secrecy`.
+Two runs on seeds from 3,100,000, before and after the last of these fixes, had 8,000 histories for `money`, and 1,200 for `secrecy`.
 Beside the restart, six failed, all of one known and cautious kind: a withdrawal that lost its receipt before a postponement is still reported as unconfirmed.
 
 Reading the code found two more. A put in the same millisecond as its folder's book could lose to that book, and the launcher left the amount of `bid put` in the command line.
