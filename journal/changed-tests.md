@@ -321,3 +321,38 @@ A [second reader](reading-the-speed-work.md) read each change from "A bid is tim
 | --- | --- |
 | `cli/src/test/record` | A third of its calls are now [direct instructions](trial-of-direct-instructions.md#the-record-of-real-clients), so a seed gives other bids under the same faults. The order of instructions is judged by promise 8's margins where one of the two is direct, and as before otherwise |
 | Python's `test_awards_have_megawatts_deliveries_references_and_charges` | The same assertions, but the curtailment comes before the reads that hid a stale answer |
+
+## Verdicts on the last changes of the speed work
+
+A model that wrote none of them read the changes to tests from 12c80e77 to eafcae0a, and some earlier ones again. It ran nothing.
+
+### New fault tests that gave way after they failed
+
+These were new, so no released check was lost. But in each the test changed, and the system still fails the first form.
+
+| test | what happened |
+| --- | --- |
+| `SlowQuorumTest`, syncs of 2 s | The case failed and was taken out. Bids from 6.8 s before the close get no receipt, where the test's bound would be 4.3 s. It is a known issue, with no marked test |
+| `SlowQuorumTest`, starved survivors | The case failed and was taken out. [The day](slow-rounds.md) misses 168 bids, the earliest due 3.3 s before the close. It is a known issue, with no marked test |
+| `ClientPolicyTest.twoStarvedSurvivorsLoseTheirClientsAndCostNoBid` | It wanted 99% of the waits under 500 ms, and got 543. It now wants all under 1 s. That bounds the last 1% too, but lets the other 99% take twice as long |
+| `RehearsalTest`, cold commands | They failed in two runs of two, and were taken out. On separate machines they then were most of the misses with 7 silent, so the failure should not have been put down to the busy cores alone |
+
+The first forms of the two `SlowQuorumTest` cases were never committed. Those histories and the 543 ms are as reported, and were not run again. All four should come back, marked as expected to fail.
+
+### The others
+
+| test | verdict |
+| --- | --- |
+| `exchange run` in `StaleAnswersTest` and `FollowingHandoversTest` | **a gap.** It is exempt as a server, but unlike the desk and the board it has no case of its own there, and `DailyRunTest` has no lost quorum or handover. By reading, it lists only on a quorum's word and not after a handover. The new commands that only order are also exempt from `StaleAnswersTest`, like the old ones |
+| `HungDiskAnswersTest` | changed after it failed, and rightly. A receipt in 500 ms is more than a refusal in 2.2 s. The refusal once the stall shows is still checked, but no case now has a hung owner refuse a bid that it had queued |
+| the client's `StandbyTest.noWordKeepsTheCopiesFromTheClose` | its timing changed after it failed with 6 requests for 5. It is stricter on when the copies go, and **weaker on their number**, since nothing there bounds them from 320 to 440 ms |
+| `AdmissionTest`, `OverloadTest` | the same assertions at the new wait, so a lane may go on for 3 s where it had about 1. The case of a queue with no tick went with its code. Two new cases hold the overtaken lane and a waiting bid's place |
+| `TimelyReceiptsTest` | looser, by design. Receipts that fall behind by 100 ms a batch need no longer hold bids back, and the case of the full batch is reversed |
+| `PaceTest`, `IdleTablesTest`, `FloodHeapTest`, `SetRulesTest`, `MarkRulesTest`, `SlowNoticesTest`, `LinkedOpeningTest` | unchanged since the verdicts above, and not read again |
+| the planted bugs | two were missed once the table had replaced their code. The reversed revision is now planted in both places, so neither is shown to be caught alone. The commit for a key with no number now also writes, which is a louder fault. The misdated roll now gets a day with liars. Each must show the same symptom as before |
+| the simulator's `extracts-are-current` | stricter. A later extract no longer makes up for what an earlier one hid |
+| `cli/src/test/record` | the same check between checked commands. Direct instructions get the margins of promise 8 and no more, but the time since the machine heard the clock is taken from the auction's opening, which is generous. A third fewer calls are checked commands, and old seeds give other days |
+| Python's awards, and its postponed book | stricter |
+| `PartsTest` | as strict for `Findings`, whose version is now 2. `HostReport` is still at 1, so its next version is no longer the one tried |
+| `EvidenceTest`, `DocumentReadingTest` | the same assertions, through new signatures |
+| `WarmUpTest`, `CapacityCommandsTest`, `DailyRunTest`, `OrderOfInstructionsTest`, the record's `CheckerTest` | they only gained cases or followed a signature |

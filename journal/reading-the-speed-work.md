@@ -15,7 +15,7 @@ The simulator's days passed before and after the first two, since none of its ch
 
 Three smaller things stay:
 
-- Since the third mend, an order that changes every account's admissions, such as a withdrawal of lots, makes every watcher ask for one extract. Its cost just before a close is not measured.
+- Since the third mend, an order that changes every account's admissions makes every watcher ask for one extract. Its cost just before a close is not measured. Since 7b368201 a withdrawal of lots no longer does.
 - A `market` or `accounts` key may drop any topic, and so can make another role's waiting order or draft lapse. That order is refused, and can be signed again. A revocation of the key cannot be dropped.
 - The ledger bounds a curtailment's refunds only by each account's charge. So one `market` key can refund a whole auction, even under two signatures. Paying it out still takes two, and an audit works the refunds out again.
 

@@ -99,7 +99,7 @@ Mid-day, the end of waves and the standbys together took the core thread from 0.
 ## Over real TCP on one machine
 
 `benchmarks/distant-day.sh --validators 7 --scale 0.03 --seconds 20 --burst 3000`, with `STALLS=1.5` and with `LOSS=0.5 JITTER=5`, side by side on 32 AMD cores without AVX-512. 7bd4e54a and 12c80e77 ran in turn, three times each.
-Others' changes lie between them. The validators had only 15 s of their warm-up, and the host kept two of the new build's runs and one of the old waiting for its cores.
+Other changes lie between them. The validators had only 15 s of their warm-up, and the host kept two of the new build's runs and one of the old waiting for its cores.
 
 | | before | after |
 | --- | --- | --- |

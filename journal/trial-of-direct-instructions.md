@@ -1,6 +1,6 @@
 # A trial of direct instructions
 
-A model tester who had written none of the code worked from the manual against four validator processes, on 5513750a. It read the product's source only after its first finds, and for the Java signatures that the record needed.
+A model that had written none of the code worked from the manual against four validator processes, on 5513750a. It read the product's source only after its first finds, and for the Java signatures that the record needed.
 No saved bid was lost, and every charge that was compared agreed with the published rows. One answer was wrong, and is mended.
 
 ## What was tried
