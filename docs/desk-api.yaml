@@ -244,7 +244,7 @@ components:
         lot: {type: string}
         line: {type: string, description: Empty for a book and for a whole lot.}
         slot: {$ref: "#/components/schemas/Digest"}
-        verdict: {type: string, enum: [saved, unconfirmed, refused]}
+        verdict: {type: string, enum: [saved, unconfirmed, refused, waiting]}
         why: {type: string}
     Form:
       description: |

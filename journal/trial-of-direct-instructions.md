@@ -1,7 +1,7 @@
 # A trial of direct instructions
 
 A model that had written none of the code worked from the manual against four validator processes, on 5513750a. It read the product's source only after its first finds, and for the Java signatures that the record needed.
-No saved bid was lost, and every charge that was compared agreed with the published rows. One answer was wrong, and is mended.
+No saved bid was lost, and every charge that was compared agreed with the published rows. Two answers were wrong, and are mended.
 
 ## What was tried
 
@@ -24,7 +24,7 @@ Not tried: the desk's page in a browser, a machine that really sleeps, lying val
 | After a curtailment, Python's `awards()` and the desk's API gave the uncut MW and no refund for 15 to 35 s. The desk asked for curtailments only if its folder had heard of the end, which a program that only puts does not make it hear. The existing test made two reads first, which hid it | Mended by removing that condition. The test now curtails before those reads, and failed first. `/awards` on divisible lots now waits for the settlement, as the page and Python already did |
 | Python's first put after a cancellation raised `NeedsAttention`, and only the next `Cancelled` | Mended, with a test that failed first. A refused put costs one more read |
 | A put that validators refuse at the close raises `NeedsAttention`, and a later one `Declined` | The manual now says so. Its entry was stored and sent, which `Declined` would hide |
-| A put of 50 that met a postponement was refused with "the auction was cancelled". `bid again` then placed 50 and not the saved 100, and 50 was charged. It was the trader's last word and `bid list` showed it as waiting, but the manual also says that a refused change leaves the old bid | Known issue. A checked command has the verdict `WAITING` for this, and `Saved` should get it too |
+| A put of 50 that met a postponement was refused with "the auction was cancelled". `bid again` then placed 50 and not the saved 100, and 50 was charged. It was the trader's last word and `bid list` showed it as waiting, but the manual also says that a refused change leaves the old bid | Mended, with a test that failed first: the row is `WAITING`, as a checked command's is, and its reason names `bid again`. `UNCONFIRMED` would be false too, since the row is sure not to count in that listing |
 | Under a credit limit, two desks with no page put 13,000 of exposure on 10,000 of funds. Puts 26 s later were saved with no alert, as was a cold `bid put`, and five bids ended `unfunded`. `bid list` did warn | Known issue, and the manual no longer says that every command warns. A desk could watch the account once it has taken a put |
 | Eight threads that put one line got `BadInput` for 14 of 80 calls, and with books for 7 of 40. Forty calls in turn all passed | Known issue. The answer is true, but its kind says to correct the rows |
 | A put of three rows that overspent raised `Unconfirmed` with only "it has no receipt yet", where other tries named the funds. A refused `bid put` begins "Not known to be saved" | Left. Neither is false |

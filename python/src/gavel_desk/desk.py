@@ -154,7 +154,7 @@ class Auction:
 
     def _put(self, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Saved:
         answer = self._instruct("put", body, allow, given_ns)
-        if any(row["verdict"] == "refused" for row in answer["rows"]):
+        if any(row["verdict"] in ("refused", "waiting") for row in answer["rows"]):
             self._look_for_cancellation()
         whys = (f"{row['lot'] or 'the book'}: {row['why']}" for row in answer["rows"] if "why" in row)
         _require_confirmed(answer["conclusion"], [*answer["alerts"], *islice(whys, _MOST_REASONS)])

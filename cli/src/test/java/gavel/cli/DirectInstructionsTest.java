@@ -169,6 +169,24 @@ class DirectInstructionsTest {
                 .hasMessageContaining("given before");
     }
 
+    @Test
+    void oneThatMeetsAPostponementIsToldThatItWaitsAndIsPlacedAgain() {
+        assertSaved(put(bid("north", 1, 100), bid("south", 1, 110), bid("east", 1, 120)));
+        player.postpone(Player.LOTS);
+
+        Saved cutOff = Futures.join(put(bid("north", 1, 50), Put.withdrawal("south", "1")));
+
+        assertThat(player.run(player.home, "bid again").exit())
+                .as(player::story)
+                .isZero();
+        assertThat(player.charged()).containsExactlyInAnyOrder("north 50", "east 120");
+        assertThat(cutOff.conclusion()).isEqualTo(Conclusion.NEEDS_ATTENTION);
+        assertThat(cutOff.rows()).hasSize(2).allSatisfy(row -> {
+            assertThat(row.verdict()).isEqualTo(Verdict.WAITING);
+            assertThat(row.why().orElseThrow()).contains("bid again");
+        });
+    }
+
     private static void assertSaved(CompletableFuture<Saved> answer) {
         Saved saved = Futures.join(answer);
         assertThat(saved.conclusion()).as(saved::toString).isEqualTo(Conclusion.CONFIRMED);

@@ -127,7 +127,12 @@ final class Putting extends Instructing {
     }
 
     private static String heading(Saved.Row row) {
-        return (row.verdict() == Saved.Verdict.REFUSED ? "Refused" : "Not confirmed")
+        String verdict = switch (row.verdict()) {
+            case REFUSED -> "Refused";
+            case WAITING -> "Waiting";
+            case SAVED, UNCONFIRMED -> "Not confirmed";
+        };
+        return verdict
                 + Optional.of(row.lot())
                         .filter(lot -> !lot.isEmpty())
                         .map(lot -> " on " + lot)

@@ -69,7 +69,7 @@ final class Hearing {
         require(refusal || !given.played().sent(), Rule.NOTHING_SENT_IS_TRUE, "it sent entries");
     }
 
-    /** "Saved means that it has a receipt." "An instruction that is not saved is refused or unconfirmed." */
+    /** "Saved means that it has a receipt." "An instruction that is not saved is refused, waiting or unconfirmed." */
     private void ofPut(Send send) {
         switch (answer.verdict()) {
             case CONFIRMED ->

@@ -21,7 +21,9 @@ public record Saved(List<Row> rows, long overridesBeforeNs, List<String> alerts)
         /** It is stored, and may or may not count. The same instruction is safe to give again. */
         UNCONFIRMED,
         /** It never counts in this listing. */
-        REFUSED
+        REFUSED,
+        /** The listing was cancelled, so it does not count. This folder's {@link Request.Again} takes a single row for its line's last word. */
+        WAITING
     }
 
     /**

@@ -112,8 +112,10 @@ final class Saving {
         String why = against.map(reason -> (isFinal ? "" : "not taken so far: ") + reason.explanation())
                 .map(text -> against.get() == Reason.CANCELLED ? text + CUT_OFF : text)
                 .orElse("it has no receipt yet");
-        return new Saved.Row(
-                lot, line, slot, isFinal ? Verdict.REFUSED : Verdict.UNCONFIRMED, Optional.empty(), Optional.of(why));
+        Verdict verdict = against.filter(Reason::isFinal)
+                .map(reason -> reason == Reason.CANCELLED ? Verdict.WAITING : Verdict.REFUSED)
+                .orElse(Verdict.UNCONFIRMED);
+        return new Saved.Row(lot, line, slot, verdict, Optional.empty(), Optional.of(why));
     }
 
     /** A paused virtual machine's clocks both stand still, so only the receipt can show that. It also gives the next date. */

@@ -78,7 +78,7 @@ final class Program implements Account {
     private static Told told(Saved.Row row) {
         return switch (row.verdict()) {
             case SAVED -> Told.saved(row.slot(), row.receipt().map(Receipt::rank));
-            case UNCONFIRMED -> Told.unconfirmed(row.slot());
+            case UNCONFIRMED, WAITING -> Told.unconfirmed(row.slot());
             case REFUSED -> Told.refused(row.slot());
         };
     }
