@@ -356,3 +356,8 @@ The first forms of the two `SlowQuorumTest` cases were never committed. Those hi
 | `PartsTest` | as strict for `Findings`, whose version is now 2. `HostReport` is still at 1, so its next version is no longer the one tried |
 | `EvidenceTest`, `DocumentReadingTest` | the same assertions, through new signatures |
 | `WarmUpTest`, `CapacityCommandsTest`, `DailyRunTest`, `OrderOfInstructionsTest`, the record's `CheckerTest` | they only gained cases or followed a signature |
+
+## The simulator's first days
+
+`SimulationTest.everyInvariantHoldsOnTheFirstDays` plays 40 days, where it played the first 24 of them. No invariant had failed. The test also demands that every marked path is reached,
+and after the changes to the ticks none of the 24 had a lane pass entries on. Four of the first 60 days do, and two of those are among the 40. Every demand stays, and those that count grow with the days.

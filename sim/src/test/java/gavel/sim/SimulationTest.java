@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 @OnAllCores
 class SimulationTest {
-    private static final int DAYS = 24;
+    private static final int DAYS = 40;
 
     @Test
     void everyInvariantHoldsOnTheFirstDays() throws InterruptedException {
@@ -17,7 +17,7 @@ class SimulationTest {
                 Sweep.run(Simulation::run, 1, DAYS, Runtime.getRuntime().availableProcessors(), () -> true, _ -> {});
 
         assertThat(summary.failures()).isEmpty();
-        assertThat(summary.daysBySize()).containsEntry("14 of 21", 2L).hasSizeGreaterThan(4);
+        assertThat(summary.daysBySize()).containsEntry("14 of 21", 4L).hasSizeGreaterThan(4);
         assertThat(summary.shardedDays()).isPositive();
         Report.Counts counts = summary.counts();
         assertThat(counts.days()).isEqualTo(DAYS);
