@@ -361,3 +361,5 @@ The first forms of the two `SlowQuorumTest` cases were never committed. Those hi
 
 `SimulationTest.everyInvariantHoldsOnTheFirstDays` plays 40 days, where it played the first 24 of them. No invariant had failed. The test also demands that every marked path is reached,
 and after the changes to the ticks none of the 24 had a lane pass entries on. Four of the first 60 days do, and two of those are among the 40. Every demand stays, and those that count grow with the days.
+
+A second reader found it stricter on invariants, and slightly looser on reach, which now has 40 chances. It saw no hidden failure, and suspects that skipping lagging helpers (9d48c3e1) made the path rarer.

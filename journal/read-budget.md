@@ -51,7 +51,7 @@ The median wait was 194 and 366 ms. That is one run each, before the smaller flo
 
 The first real day on separate machines collapsed. Reads and handshakes stayed at their floor of half a core, and their packets cost more than that again, so the floor was halved for when receipts are slow.
 Most of the cure was in the clients, which now dial and ask less when answers are slow. `benchmarks/starved-day.sh CORES 8-31 --validators 10 --scale 0.03 --accounts 2600 --seconds 32` shows them together, on an EPYC without AVX-512.
-All ten validators share those few cores from 30 s before the close. Each cell is one run, with a seed for each row. Before is f7a23228, and after is 06eb5601.
+All ten validators share those few cores from 30 s before the close. Each cell is one run, with a seed for each row. Before is 994f88ad, and after is 06eb5601.
 
 | cores | | missed of 45,000 | rush wait, ms | results, s | dials a second: before the close; most | passed over |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -70,5 +70,5 @@ Every tick then waits for the slowest of 14. Three days on which one of those lo
 | b667162a, traced | 7 silent | 1,196 | 0 | 106 | 5.48 | 1,120 |
 | the same | calm | 250 | 0 | 104 | 1.57 | 1,081 |
 
-The 392 ms came from a load machine that lost 60% of its time. [Performance](../docs/performance.md#the-standard-day) has the last five days, which shared their machines with 3.0.0.
+The 392 ms came from a load machine that lost 60% of its time. [The figures of 4.0.0](figures-of-4.md#the-standard-day) have the last five days, which shared their machines with 3.0.0.
 On the last traced day the worst second had no burst. A second's 99.9th percentile is now mostly a machine that stalls for 100 ms or more.

@@ -74,7 +74,7 @@ My guess had been that this day would look like 4.0.0's, at about 500 ms and 4 s
 Direct instructions, rolls, standbys, the flat table and the cheaper close were each measured alone, on one machine. Do they hold together when packets are dear and some machines are starved,
 on the real day, calm and with 7 silent, and on the fourfold day? A load host cannot carry more than about 1,000 real traders through the last second, so this takes 40 of them.
 
-## The first real day (f7a23228)
+## The first real day (994f88ad)
 
 These machines had **only AVX2**, and lost little time to other tenants. Each day ran once. I had planned four days, and gave the machines back after two, since the second had collapsed.
 
@@ -103,7 +103,7 @@ Every part had passed alone, with one slice of the traders against 7 validators.
 
 Rolls are now rarer, and clients have one budget for dials. Does the real day fit, calm and with 7 silent? Scaled-down days on one machine have no tunnel, which was what filled.
 
-## The second real day (bbc69b0d)
+## The second real day (d40aad07)
 
 With AVX-512, one run each. **My own mistake burdened these days and the one before.** I had prepared them with `--own-connections`, which gave every account a second, idle client for its few raw rows.
 That about doubled the connections, to near a validator's limit of 20,000 files. The option now has no effect on a real day.
@@ -125,3 +125,48 @@ With 7 silent, most misses were cold commands that had met a silent validator. I
 ## The fourth question
 
 With quiet desks and no second set of connections, what does the real day miss? And how does the bare day compare with 5.0.0's, calm and with 7 silent, on the same machines and the same rows?
+
+## After the first speed work (fb01c08a)
+
+Six days ran in turn on one group of machines with AVX-512: 5.0.0's bare days, this build's on the same rows, and the real days. [Performance](../docs/performance.md) has their figures, and the limits are those of the first table.
+The slowest 1% of one load host's bids in the last 20 s took 265 ms on 5.0.0 and 184 now, and with 7 silent 2,335 and 437.
+
+**When the machines finished,** in ms after the close: half; 90%; the last. With 7 silent, only the other 14 are counted.
+
+| phase | bare, calm | bare, 7 silent | real, calm | real, 7 silent |
+| --- | --- | --- | --- | --- |
+| the cut is in the log | 178; 201; 295 | 461; 491; 499 | 449; 505; 576 | 1,594; 1,651; 1,690 |
+| the cut's batches are checked | 234; 291; 474 | 594; 706; 739 | 738; 1,184; 1,497 | 2,029; 2,326; 2,979 |
+| the rows are hashed, beside the next phase | 906; 1,343; 1,676 | 1,536; 2,049; 2,173 | 2,817; 4,414; 5,115 | 3,927; 6,080; 8,509 |
+| all shares are combined | 856; 872; 893 | 2,368; 2,399; 2,410 | 3,470; 3,498; 3,525 | 12,858; 12,910; 12,921 |
+| the heads are open | 1,339; 1,363; 1,372 | 2,893; 2,945; 2,957 | 4,212; 4,246; 4,259 | 15,554; 15,717; 15,819 |
+| the result is served | 1,481; 1,537; 1,591 | 3,117; 3,178; 3,200 | 4,367; 4,451; 4,512 | 15,855; 15,919; 16,096 |
+
+**What the median validator's four cores did,** up to the 90%. "Ahead" is the workers of the lowest priority, which make shares before the close.
+
+| day and phase | computing | kernel | stolen | idle | of which sending | of which ahead | disk busy | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bare, 90 to 10 s before the close | 0.60 | 0.71 | 0.53 | 2.13 | 0.65 | 0.05 | 10% | 16,500 |
+| bare, the last second | 2.12 | 1.10 | 0.13 | 0.57 | 0.97 | 0.91 | 17% | 41,000 |
+| bare, until the shares are combined | 2.82 | 0.67 | 0.13 | 0.26 | 0.54 | 0.60 | 6% | 14,000 |
+| real, 90 to 10 s before the close | 0.90 | 0.78 | 0.41 | 1.89 | 0.73 | 0.05 | 10% | 23,000 |
+| real, the last second | 2.00 | 1.20 | 0.23 | 0.52 | 1.08 | 0.08 | 16% | 57,000 |
+| real, until the shares are combined | 2.28 | 0.83 | 0.22 | 0.37 | 0.68 | 0.22 | 4% | 23,000 |
+| real with 7 silent, the last second | 1.87 | 1.34 | 0.36 | 0.31 | 1.16 | under 0.1 | 17% | 64,000 |
+| real with 7 silent, until the shares are combined | 2.06 | 1.05 | 0.19 | 0.61 | 0.86 | | 3% | 35,000 |
+
+**Why the last ones were last.** In the early phases it was a machine that lost about two cores to other tenants: one on the bare calm day, two on the real calm day, and one of the 14 on the real day with 7 silent, where everybody waits for it.
+On the bare day with 7 silent no survivor was starved. The later phases end together, since each waits for a quorum.
+
+### What stands in the way
+
+- **The machines are busy, so each needs less to do.** Real traders add 16,000 segments a second to the last second, and about 0.3 core of work that is probably roll calls. That takes the core on which a bare day makes its shares ahead, 0.91 against 0.08.
+  So the same cause gives the real day its long waits and its three further seconds of shares.
+- **Programs still dial and ping during bidding:** 81,000 connections and 221,000 pings, and desks 57,000 and 170,000. The rehearsal starts its traders 150 s before the close, so it has spares being opened in the rush that a real morning would have opened earlier.
+- **With 7 silent, waiting clients still feed the delay.** Until their awards, desks made 831,000 requests and 118,000 connections, against 53,000 and 11,000 on the calm day. The same day took 6.9 s on other machines, so one run says little about its size.
+- **Cold commands** do not move on from a silent validator in time. They had 45% of that day's misses, with 2% of its rows.
+- **Misses gather at a few load hosts.** On the real calm day five of 40 had 92% of them, and the median host missed 6. Two of the five had lost over a core to other tenants, and the others are not explained. No host missed none.
+
+I had expected the second set of connections to explain much of the earlier real days. Without it the calm day was no better: 3,082 missed against 3,852, on machines with more stolen time.
+
+5.0.0's calm day reported 115 wrong balances, all at one load host. Each example is too high by exactly that account's charge, and I had listed the next day, which refunds the charges, without waiting for every host to have read them.

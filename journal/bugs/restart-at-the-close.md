@@ -19,7 +19,7 @@ the amounts, whose work runs beside it, came later. A full shard has not been ru
 
 **Cost.** One write of a few hundred bytes for each 1,024 entries.
 
-**A second look,** with each thread's processor time sampled, found no idle wait either. [The figures](../../docs/performance.md#restarts-at-the-close) are in the manual. With 21 validators
+**A second look,** with each thread's processor time sampled, found no idle wait either. [The figures](../figures-of-4.md#restarts-at-the-close) are in the manual. With 21 validators
 on six cores, compilers took 35 to 40% of the time throughout. Copies of the tester's script with 7 and 11 validators, and no other change, had results in 9 and 16 s.
 A full shard on two cores each had its result 20 to 28 s after a quorum voted again, which is within the promise, and 36 to 44 s after the close. The tester's script counts from the first
 answer: it passed with its own settings, and failed once with the close 79 s sooner.
