@@ -44,6 +44,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.log.Chain;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.Iterator;
@@ -87,13 +88,18 @@ public final class Validator {
 
     /** Loads what the store holds. Nothing is sent before {@link #start}. */
     public Validator(Cluster cluster, Peer peer, SigningKey identity, KeyShare share, Host host) {
+        this(cluster, peer, identity, share, host, new Chain(cluster));
+    }
+
+    /** The same for a spare, which has the store's log applied to a chain already. */
+    public Validator(Cluster cluster, Peer peer, SigningKey identity, KeyShare share, Host host, Chain chain) {
         this.self = new Self(cluster, peer, identity, host);
         this.results = new Results(self);
         this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
         this.otherShards = new OtherShards(self, results);
         this.heap = new HeapBudget(self, runs.values(), () -> log().keptLots());
-        this.log = new ControlLog(self, heap::entriesTaken, this::followLedger);
+        this.log = new ControlLog(self, chain, heap::entriesTaken, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.heldInquiry = new HeldInquiry(self, recovery);

@@ -94,6 +94,12 @@ final class Checkpoints {
         }
     }
 
+    /** Stores the chain's checkpoint at once and with no certificate, for which {@link Backfill} will ask. */
+    static void keep(Chain chain, LogArchive archive) {
+        Encoded encoded = encode(chain);
+        archive.put(encoded.checkpoint(), encoded.pages());
+    }
+
     private static Encoded encode(Chain chain) {
         return encode(chain.ledger().snapshot(), chain.tip());
     }

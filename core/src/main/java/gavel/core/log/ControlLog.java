@@ -14,6 +14,7 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.log.Block;
 import gavel.protocol.log.Body;
+import gavel.protocol.log.Chain;
 import gavel.protocol.log.Commit;
 import gavel.protocol.log.LogState;
 import gavel.protocol.log.OrderReply;
@@ -55,12 +56,17 @@ public final class ControlLog {
      * @param onChange runs after each block, and after a jump to a snapshot
      */
     public ControlLog(Self self, IntSupplier entriesTaken, Runnable onChange) {
+        this(self, new Chain(self.cluster()), entriesTaken, onChange);
+    }
+
+    /** The same, going on from the chain of a {@link FollowedLog} on this store. */
+    public ControlLog(Self self, Chain chain, IntSupplier entriesTaken, Runnable onChange) {
         this.self = self;
         this.advancing = new DeferredStep(self.host(), this::advance);
         this.onChange = onChange;
         this.archive = new LogArchive(self.store());
         this.checkpoints = new Checkpoints(self, archive);
-        this.replica = new StoredLedger(self, archive, checkpoints);
+        this.replica = new StoredLedger(chain, archive, checkpoints::make);
         this.proofs = new Proofs(self);
         this.links = new Links(self, replica, proofs);
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);

@@ -118,12 +118,14 @@ public final class LogArchive {
         return chain;
     }
 
-    /** Takes a new chain to the base, if that is all there, and then through every later block. */
+    /** Takes a chain to the base, if it is new and that is all there, and then through every later block. */
     void replay(Chain chain, Runnable atBase, Runnable afterBlock) {
-        paged(base()).ifPresent(base -> {
-            base.restore(chain);
-            atBase.run();
-        });
+        if (chain.height() == 0) {
+            paged(base()).ifPresent(base -> {
+                base.restore(chain);
+                atBase.run();
+            });
+        }
         for (var next = block(chain.height() + 1); next.isPresent(); next = block(chain.height() + 1)) {
             chain.apply(next.get());
             afterBlock.run();

@@ -1,6 +1,5 @@
 package gavel.core.log;
 
-import gavel.core.host.Self;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
@@ -8,6 +7,7 @@ import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
 import gavel.protocol.log.Chain;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * This process's ledger and the disk behind it. A restart begins at the <i>base</i>, the checkpoint before the latest
@@ -15,16 +15,17 @@ import java.util.List;
  */
 final class StoredLedger {
     private final LogArchive archive;
-    private final Checkpoints checkpoints;
+    private final Consumer<Chain> atCheckpoint;
     private final Chain chain;
     private long base;
 
-    StoredLedger(Self self, LogArchive archive, Checkpoints checkpoints) {
+    /** The chain is new, or has been applying the archive's own blocks. */
+    StoredLedger(Chain chain, LogArchive archive, Consumer<Chain> atCheckpoint) {
         this.archive = archive;
-        this.checkpoints = checkpoints;
-        this.chain = new Chain(self.cluster());
+        this.atCheckpoint = atCheckpoint;
+        this.chain = chain;
         this.base = archive.base();
-        archive.replay(chain, () -> checkpoints.make(chain), this::applied);
+        archive.replay(chain, () -> atCheckpoint.accept(chain), this::applied);
         keepListings();
     }
 
@@ -70,7 +71,7 @@ final class StoredLedger {
 
     private void applied() {
         if (ledger().checkpointHeight() == height()) {
-            checkpoints.make(chain);
+            atCheckpoint.accept(chain);
         }
         ledger().lastSettled()
                 .flatMap(auction -> ledger().ended(auction.id()))

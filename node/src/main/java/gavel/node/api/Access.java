@@ -23,7 +23,10 @@ final class Access {
         /** The pass of any of the exchange's keys. A route that names no audience has this one. */
         EXCHANGE,
 
-        /** The same with {@link Pass#EXPORT_LIFE}, but anyone if the path names a public auction. */
+        /** The same, or that of this validator's own identity, which its spare has. */
+        FOLLOWER,
+
+        /** The exchange's with {@link Pass#EXPORT_LIFE}, but anyone if the path names a public auction. */
         AUDITOR,
 
         /** The pass of the account that the path names, or of a key of the exchange that sees deposits. */
@@ -63,6 +66,7 @@ final class Access {
             case ANYONE, OWNER -> route.run();
             case ACCOUNT -> asAccount(request, start);
             case EXCHANGE -> asExchange(request, start);
+            case FOLLOWER -> asFollower(request, start);
             case AUDITOR -> asAuditor(request, start);
         }
     }
@@ -133,6 +137,15 @@ final class Access {
     private void asExchange(Request request, Runnable step) {
         Pass pass = pass(request, "");
         verify(request, pass, Pass.LIFE, () -> asCurrentExchange(request, pass, step));
+    }
+
+    private void asFollower(Request request, Runnable step) {
+        Pass pass = pass(request, "");
+        if (pass.key().equals(backend.validator().self().identity().verifyingKey())) {
+            verify(request, pass, Pass.LIFE, step);
+        } else {
+            asExchange(request, step);
+        }
     }
 
     private void asCurrentExchange(Request request, Pass pass, Runnable step) {

@@ -84,7 +84,7 @@ public final class Api implements AutoCloseable {
                 get(AUCTION + "/end", audit::end).openTo(ANYONE),
                 get(AUCTION + "/batches", audit::batches).openTo(AUDITOR),
                 get(AUCTION + "/chunks/:chunk", audit::opening).openTo(AUDITOR),
-                get(Urls.BLOCKS, audit::blocks),
+                get(Urls.BLOCKS, audit::blocks).openTo(Access.Audience.FOLLOWER),
                 get(Urls.SUCCESSOR, audit::successor).openTo(ANYONE),
                 get(Urls.HANDOVER, audit::handover).openTo(ANYONE),
                 get(Urls.acceptance(":cluster"), audit::acceptance),

@@ -35,6 +35,9 @@ public record DataFolder(Path path) {
      */
     private static final int FIRST_VERSION = 1;
 
+    /** The shard of a spare's store, which holds only the log. Any process of its validator may take it over. */
+    public static final int NO_SHARD = -1;
+
     public record Owner(Digest cluster, int validator, int shard) {
         public static Owner of(Cluster cluster, Peer peer) {
             return new Owner(cluster.id(), peer.validator(), peer.shard());
@@ -42,7 +45,8 @@ public record DataFolder(Path path) {
 
         @Override
         public String toString() {
-            return "validator %d, shard %d of cluster %s".formatted(validator, shard, cluster);
+            return "validator %d, %s of cluster %s"
+                    .formatted(validator, shard == NO_SHARD ? "spare" : "shard " + shard, cluster);
         }
     }
 
@@ -187,7 +191,7 @@ public record DataFolder(Path path) {
         int version = Json.decode(JsonNode.class, json).path("version").asInt();
         Owner found = new FileFormat<>("store", Math.clamp(version, FIRST_VERSION, OWNER.version()), Owner.class, false)
                 .decode(json, folder.toString());
-        if (!found.equals(owner)) {
+        if (!found.equals(owner) && !found.equals(new Owner(owner.cluster(), owner.validator(), NO_SHARD))) {
             throw new OtherOwnerException(folder, found, owner);
         }
     }

@@ -6,6 +6,7 @@ import gavel.crypto.group.Group;
 import gavel.node.Seat;
 import gavel.node.host.Niceness;
 import gavel.node.watch.Monitor;
+import gavel.node.watch.Warming;
 import gavel.node.watch.Warmth;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
@@ -56,17 +57,17 @@ public final class WarmUp implements AutoCloseable {
 
     private static final MarketRules BOOKS = new MarketRules(Ties.EQUAL, Collateral.LIMIT);
 
-    private final Monitor monitor;
+    private final Warming monitor;
     private final BiFunction<Seat, Host, Host> wrap;
     private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
 
-    private WarmUp(Monitor monitor, BiFunction<Seat, Host, Host> wrap) {
+    private WarmUp(Warming monitor, BiFunction<Seat, Host, Host> wrap) {
         this.monitor = monitor;
         this.wrap = wrap;
     }
 
     /** {@code wrap} gives each practice validator the kind of host that the real one has, for which to compile. */
-    public static WarmUp start(Monitor monitor, BiFunction<Seat, Host, Host> wrap) {
+    public static WarmUp start(Warming monitor, BiFunction<Seat, Host, Host> wrap) {
         WarmUp warmUp = new WarmUp(monitor, wrap);
         if (MemoryLimits.ofThisJvm().holdThePractice() && !Boolean.getBoolean("gavel.cold")) {
             monitor.warmth(Warmth.UNDER_WAY);
@@ -180,7 +181,7 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private void awaitReady() throws InterruptedException {
-        while (!monitor.health().ready() && monitor.health().sealedEarly().isEmpty()) {
+        while (!monitor.mayPractise()) {
             giveWay();
             Thread.sleep(POLL);
         }

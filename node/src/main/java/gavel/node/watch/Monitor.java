@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 
 /** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
-public final class Monitor {
+public final class Monitor implements Warming {
     /** From so long before a close, chores leave the machine to the auction. */
     public static final Duration NEAR_A_CLOSE = Duration.ofMinutes(5);
 
@@ -73,7 +73,12 @@ public final class Monitor {
         return recovered;
     }
 
-    /** Whether an unsettled auction closes this soon, or has closed. */
+    @Override
+    public boolean mayPractise() {
+        return health.ready() || health.sealedEarly().isPresent();
+    }
+
+    @Override
     public boolean closesWithin(Duration soon) {
         return nextCloseNs < ProcessHost.systemWallNs() + soon.toNanos();
     }
@@ -98,6 +103,7 @@ public final class Monitor {
         return warmth;
     }
 
+    @Override
     public void warmth(Warmth reached) {
         warmth = reached;
         core.execute(() -> health = Health.of(validator, network, uplinks, logCheck, warmth));

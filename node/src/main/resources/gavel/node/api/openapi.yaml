@@ -670,7 +670,7 @@ paths:
   /v1/log/blocks:
     get:
       operationId: blocks
-      summary: The control log's blocks, for the exchange
+      summary: The control log's blocks, for the exchange and the validator's own spare
       security: [{pass: []}]
       parameters:
         - name: from
