@@ -21,4 +21,7 @@ touch "inbox/$(date -u +%F).skip"
 /usr/bin/time -f '%e s, %U s of user time, %M kB at most' \
   "$gavel" exchange run --once --from "$(date -u +%F)" --close 00:00 --zone UTC --list-from 1m --list-until 1s --inbox inbox --out out
 echo "$(cat out/settlement/*/settlement.csv | wc -l) lines of settlement, and $(find out/settlement/*/awards -type f | wc -l) files of awards"
+for table in rows orders; do
+  /usr/bin/time -f "audit $table: %e s, %U s of user time, %M kB at most" "$gavel" audit $table out/evidence/* --out $table.csv
+done
 du -sh --apparent-size out/*

@@ -3,7 +3,9 @@ package gavel.sheet;
 import gavel.wire.Digest;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -47,6 +49,16 @@ public final class Report<T> {
                     .append('\n');
         }
         return out.toString();
+    }
+
+    /** One row by its headings, without its empty cells. The text is as it is, with no guard for spreadsheets. */
+    public Map<String, String> fields(T value) {
+        List<String> row = row(value);
+        Map<String, String> fields = new LinkedHashMap<>();
+        IntStream.range(0, row.size())
+                .filter(i -> !row.get(i).isEmpty())
+                .forEach(i -> fields.put(headings.get(i), row.get(i)));
+        return fields;
     }
 
     /** Columns of numbers line up on the right, and all others on the left. */

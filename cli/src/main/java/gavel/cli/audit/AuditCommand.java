@@ -39,7 +39,14 @@ import picocli.CommandLine.Parameters;
             "  gavel audit export monday --key exchange.key --out monday-export",
             "  gavel audit monday-export --chain audits.json --cluster cluster.json"
         },
-        subcommands = {ExportCommand.class, HandoverCommand.class, ReceiptCommand.class, PassCommand.class})
+        subcommands = {
+            ExportCommand.class,
+            RowsCommand.class,
+            OrdersCommand.class,
+            HandoverCommand.class,
+            ReceiptCommand.class,
+            PassCommand.class
+        })
 public final class AuditCommand extends Action {
     private static final int FINDINGS_SHOWN = 100;
 
@@ -104,13 +111,11 @@ public final class AuditCommand extends Action {
     static void showOrders(List<SignedOrder> orders, PrintWriter out) {
         orders.stream()
                 .collect(Collectors.groupingBy(
-                        order -> order.signers().stream()
-                                .map(Object::toString)
-                                .sorted()
-                                .collect(Collectors.joining(" and ")),
+                        AuditCommand::signers,
                         LinkedHashMap::new,
                         Collectors.groupingBy(
-                                order -> (order.refused() ? "refused " : "") + order.kind(),
+                                order -> (order.refused() ? "refused " : order.repeated() ? "repeated " : "")
+                                        + order.kind(),
                                 LinkedHashMap::new,
                                 Collectors.counting())))
                 .forEach((signers, kinds) -> out.printf(
@@ -119,6 +124,10 @@ public final class AuditCommand extends Action {
                         kinds.entrySet().stream()
                                 .map(kind -> kind.getValue() + " " + kind.getKey())
                                 .collect(Collectors.joining(", "))));
+    }
+
+    static String signers(SignedOrder order) {
+        return order.signers().stream().map(Object::toString).sorted().collect(Collectors.joining(" and "));
     }
 
     static void show(

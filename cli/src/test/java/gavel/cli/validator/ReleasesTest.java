@@ -89,6 +89,14 @@ class ReleasesTest {
     }
 
     @Test
+    void itsExportReadsAsTables() {
+        assertThat(admin.ok("audit rows @export --csv" + CLUSTER))
+                .hasLineCount(11)
+                .contains(",anna,150.25,");
+        assertThat(admin.ok("audit orders @export --csv" + CLUSTER)).contains(",Credit,applied,");
+    }
+
+    @Test
     void itsRosterMemberFileAndKeyBackupAreRead() {
         assertThat(admin.ok("validator fingerprint @roster.json"))
                 .contains(admin.ok("validator fingerprint @1/validator-1/validator-1.member.json"));

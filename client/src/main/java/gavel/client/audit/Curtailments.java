@@ -42,6 +42,19 @@ final class Curtailments {
                 order.lots().forEach(level -> wonMw.put(lot(level.lot()).name(), new HashMap<>())));
     }
 
+    /** Those that have proved to be this auction's, in their order. */
+    List<Block> blocks() {
+        return blocks;
+    }
+
+    Capacity capacity() {
+        Capacity capacity = day.auction().capacity();
+        for (int at = 0; at < orders.size(); at++) {
+            capacity = capacity.curtail(orders.get(at).lots(), blocks.get(at).height());
+        }
+        return capacity;
+    }
+
     void add(RevealedRow row) {
         Map<String, Integer> byAccount = wonMw.get(row.lot());
         if (byAccount != null) {
