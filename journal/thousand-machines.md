@@ -138,3 +138,8 @@ Code that is first compiled during a real day is a likelier cause, and on the se
 
 **Not traced.** In the tenfold cluster, two warm-ups of the first shard failed minutes before the day, when a practice validator could not tell that its log was up to date.
 On the second fivefold day, a process of the first shard briefly heard only 6 voters 18 s after the close, and another logged its settlement only after 27 s.
+
+## Before the second large run (b7aea572)
+
+The flat table, standbys, rolls and the cheaper close were all tuned on four cores. What do they do on one, where the tunnel shares that core? One machine has no tunnel,
+so this takes two shards at the tenfold day's load for each: 42 validators' machines, 6 for the load and one for the exchange.
