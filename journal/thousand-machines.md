@@ -143,3 +143,15 @@ On the second fivefold day, a process of the first shard briefly heard only 6 vo
 
 The flat table, standbys, rolls and the cheaper close were all tuned on four cores. What do they do on one, where the tunnel shares that core? One machine has no tunnel,
 so this takes two shards at the tenfold day's load for each: 42 validators' machines, 6 for the load and one for the exchange.
+
+The machines had only AVX2. One calm day of 801,608 bids missed 1,859, with a rush wait of 1,733 ms and results after 8.9 s. Every promise held. The first shard, which here has accounts too, had 98% of the misses.
+
+| the median validator's core | computing | kernel | stolen | idle | of which the tunnel | segments a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90 to 10 s before the close | 0.37 | 0.25 | 0.04 | 0.35 | 0.13 | 4,800 |
+| the last second | 0.56 | 0.28 | 0.13 | 0.01 | 0.16 | 8,300 |
+| until the cut is held, at 5.9 s | 0.67 | 0.17 | 0.09 | 0.06 | 0.08 | 2,700 |
+| until the result | 0.74 | 0.16 | 0.07 | 0.01 | 0.08 | 2,900 |
+
+The core is full from 10 s before the close, so the last shares are made after it. A process needs 5.4 s of processor time from the close to the result, and gets 0.62 of its core.
+The sampler itself took 0.04, so the large run samples only a few machines. Warm-ups took 107 to 228 s, and the last of them held up the listing for two minutes.
