@@ -2,6 +2,7 @@ package gavel.core.roll;
 
 import gavel.core.lane.Held;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
@@ -10,6 +11,7 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.roll.EntryChain;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ final class Chains {
 
     // A cell is one key's chain in one lane.
     private static final int LAST_ROW_AND_NEXT_CELL = 0;
+    private static final int LANE = 1;
 
     // A key's columns.
     private static final int FIRST_CELL = 0;
@@ -41,8 +44,9 @@ final class Chains {
 
     Chains(long salt, PagedRows.Overflow space) {
         this.keys = new SlotTable(ENTRIES + 1, salt, space);
-        this.cells = new PagedRows(LAST_ROW_AND_NEXT_CELL + 1, space);
+        this.cells = new PagedRows(LANE + 1, space);
         this.rows = new PagedRows(COUNT_AND_PREVIOUS + 1, space);
+        rows.growTo(0);
     }
 
     /** A lane's batches must come in their order. */
@@ -50,8 +54,8 @@ final class Chains {
         Entries entries = batch.entries();
         synchronized (this) {
             batches.add(batch);
-            for (int i = 0; i < entries.count(); i++) {
-                add(batch.lane(), entries, i);
+            for (int from = 0; from < entries.count(); from += Cells.AT_ONCE) {
+                add(batch.lane(), entries, from, Math.min(entries.count() - from, Cells.AT_ONCE));
             }
         }
     }
@@ -99,17 +103,38 @@ final class Chains {
         return places;
     }
 
-    private void add(LaneId lane, Entries entries, int index) {
-        int key = keys.add(SlotTable.words(entries.key(index)));
+    /** Each step is made for all of them before the next, so that their reads of memory overlap. */
+    private void add(LaneId lane, Entries entries, int from, int count) {
+        Digest[] words = new Digest[count];
+        Arrays.setAll(words, i -> SlotTable.words(entries.key(from + i)));
+        int[] numbers = keys.addAll(words);
+        int[] theirCells = new int[count];
+        Arrays.setAll(theirCells, i -> cellOrNew(numbers[i], lane));
+
+        long fetched = 0;
+        for (int cell : theirCells) {
+            fetched += rows.get(lastRow(cell), 0) + rows.get(lastRow(cell), COUNT_AND_PREVIOUS);
+        }
+        keys.keep(fetched);
+        for (int i = 0; i < count; i++) {
+            append(numbers[i], theirCells[i], entries, from + i);
+        }
+    }
+
+    private int cellOrNew(int key, LaneId lane) {
         int first = (int) keys.get(key, FIRST_CELL);
         int cell = cell(first, lane);
         if (cell == 0) {
             cell = ++cellCount;
             cells.growTo(cell);
             cells.set(cell, LAST_ROW_AND_NEXT_CELL, first);
+            cells.set(cell, LANE, pair(lane.owner(), lane.boot()));
             keys.set(key, FIRST_CELL, cell);
         }
+        return cell;
+    }
 
+    private void append(int key, int cell, Entries entries, int index) {
         int previous = lastRow(cell);
         int row = ++rowCount;
         rows.growTo(row);
@@ -130,8 +155,9 @@ final class Chains {
     }
 
     private int cell(int first, LaneId lane) {
+        long wanted = pair(lane.owner(), lane.boot());
         int cell = first;
-        while (cell > 0 && !batchOf(lastRow(cell)).lane().equals(lane)) {
+        while (cell > 0 && cells.get(cell, LANE) != wanted) {
             cell = nextCell(cell);
         }
         return cell;
