@@ -39,7 +39,7 @@ paths:
       summary: The account, its funds, and the auctions, oldest first.
       parameters:
         - {$ref: "#/components/parameters/stored"}
-        - {name: pushed, in: query, schema: {type: boolean}, description: "While pulses are taken, answer from the last push, which may be a second old."}
+        - {$ref: "#/components/parameters/pushed"}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
         "202": {$ref: "#/components/responses/UnderWay"}
@@ -77,7 +77,7 @@ paths:
     get:
       operationId: bids
       summary: The account's bids, wherever they were placed.
-      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/stored"}, {$ref: "#/components/parameters/earlier"}]
+      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/stored"}, {$ref: "#/components/parameters/pushed"}, {$ref: "#/components/parameters/earlier"}]
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}}}
         "202": {$ref: "#/components/responses/UnderWay"}
@@ -176,6 +176,7 @@ components:
     name: {name: name, in: query, description: What error messages call the file., schema: {type: string}}
     earlier: {name: earlier, in: query, description: Whether to list the amounts that the bids had before. `recent` may leave out large earlier books., schema: {type: string, enum: ["true", "false", recent], default: "true"}}
     stored: {name: stored, in: query, description: Answer from the account's folder alone., schema: {type: boolean}}
+    pushed: {name: pushed, in: query, description: "While pulses are taken, answer from the last push. The pulse says how old that is.", schema: {type: boolean}}
   responses:
     UnderWay: {description: There is no answer yet., content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}}
     Problem: {description: The call failed., content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}}
@@ -471,6 +472,7 @@ components:
       type: object
       properties:
         witness: {type: integer}
+        asOfNs: {type: string, description: "The validators' time up to which the desk has every entry with a receipt, from any machine."}
         latest: {$ref: "#/components/schemas/Auction"}
     Ticket:
       type: object

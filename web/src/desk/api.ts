@@ -34,6 +34,8 @@ export interface Overview {
 export interface Pulse {
   /** The validator that was asked, unless the quorum is lost. */
   witness?: number;
+  /** Up to when the desk has all that other machines have sent. */
+  asOfNs?: string;
   latest?: Auction;
 }
 
@@ -302,7 +304,7 @@ export const readFile = (kind: Form["kind"], file: File) =>
 export function auctionApi(auction: Hex) {
   const at = (what: string) => `auctions/${auction}/${what}`;
   return {
-    bids: () => call<Statement>(at("bids?earlier=recent")),
+    bids: () => call<Statement>(at("bids?pushed=true&earlier=recent")),
     storedBids: () => call<Statement>(at("bids?stored=true&earlier=recent")),
     listing: () => call<Listing>(at("listing")),
     pulse: () => call<Pulse>(at("pulse")),

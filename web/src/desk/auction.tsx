@@ -46,10 +46,10 @@ export function cancelledBefore(auction: Auction, auctions: Auction[]): Auction[
 }
 
 /**
- * Whether the validators have a quorum. It calls `onNews` when one says that an auction was cancelled or listed again, or that its lots have changed. Every
+ * Whether the validators have a quorum, and how old the view is. It calls `onNews` when one says that an auction was cancelled or listed again, or that its lots have changed. Every
  * second question is about the auction that is shown, and the rest are about the other open ones in turn.
  */
-export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNews: () => void): boolean {
+export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNews: () => void) {
   const others = auctions.filter((auction) => auction.stage === "open" && auction !== shown);
   const turns = shown ? (others.length === 0 ? [shown] : others.flatMap((other) => [shown, other])) : others;
   const turn = useRef(0);
@@ -68,7 +68,7 @@ export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNew
       onNews();
     }
   }, [value]);
-  return value === undefined || value.witness !== undefined;
+  return { quorum: value === undefined || value.witness !== undefined, asOfNs: value?.asOfNs };
 }
 
 /** Whether its close has passed. Without a quorum the stage stays open, so only a clock can tell. */

@@ -1,7 +1,7 @@
 import "./desk.css";
 import { render } from "preact";
 import { useCallback, useEffect, useState } from "preact/hooks";
-import { message, money, toMs } from "../ui/format.ts";
+import { message, money, time, toMs } from "../ui/format.ts";
 import { useAfter, usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Figures, Notice } from "../ui/parts.tsx";
 import { cents, isOutage, type Overview, overview, storedOverview } from "./api.ts";
@@ -51,7 +51,7 @@ function Account({ seen, error, isRecalled, changes, onChange }: AccountProps) {
   const { auctions, funds, refusal } = seen;
   const figure = (name: "free" | "held" | "charged") => (funds?.[name] ? money(cents(funds[name])) : "Not known");
   const [auction, choose] = useChoice(auctions, (funds ?? refusal) !== undefined);
-  const quorum = useQuorum(auction, auctions, onChange);
+  const { quorum, asOfNs } = useQuorum(auction, auctions, onChange);
   const backlog = useBacklog(changes);
   const outage = !quorum || isOutage(error);
   useWhenChanged(quorum, onChange);
@@ -87,6 +87,7 @@ function Account({ seen, error, isRecalled, changes, onChange }: AccountProps) {
               "Charged so far": figure("charged"),
             }}
           />
+          {asOfNs && <p class="muted">Includes what other machines sent until {time(BigInt(asOfNs))}.</p>}
         </section>
       </div>
       <Elsewhere auctions={auctions} shown={auction} backlog={backlog} onChoose={choose} onChange={onChange} />

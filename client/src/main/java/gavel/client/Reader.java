@@ -47,6 +47,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -67,6 +68,8 @@ public final class Reader {
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
     private static final String COUNTED = "counted=1";
     private static final int RETRY_MS = 100;
+    private static final Duration TURNS_PER_LOT = Duration.ofNanos(500_000);
+    private static final Duration LAST_TURN = Duration.ofSeconds(1);
 
     private final Client client;
     private final Cluster cluster;
@@ -320,7 +323,7 @@ public final class Reader {
     public CompletableFuture<CertifiedResult> result(Digest auction) {
         CompletableFuture<CertifiedResult> result = inquire(
                         0, Call.get(Urls.result(auction) + WAIT), reply -> result(auction, reply))
-                .awaitingResult(closeNs(auction))
+                .awaitingResult(auction, closeNs(auction))
                 .proven();
         ResultPractice.whileAwaiting(result, cluster);
         return result;
@@ -341,9 +344,23 @@ public final class Reader {
                                         .proved()
                                         .map(proved -> verified(proved, isProved(proved, auction.id(), account))
                                                 .wins()))
-                        .awaitingResult(auction.closeNs())
+                        .awaitingResult(auction.id(), auction.closeNs())
+                        .after(turnAfterTheClose(auction))
                         .noticed()
                         .proven());
+    }
+
+    /**
+     * Every trader asks at the close, while the last receipts and the cut are on their way. An auction with many lots has many
+     * traders and no result so soon, so there each waits a random while.
+     */
+    private Duration turnAfterTheClose(AuctionInfo auction) {
+        long lastNs = Math.min(auction.lots() * TURNS_PER_LOT.toNanos(), LAST_TURN.toNanos());
+        long leftNs = auction.closeNs() - client.clock().guessNs();
+        return Duration.ofNanos(
+                auction.hasEnded() || leftNs > lastNs
+                        ? 0
+                        : leftNs + ThreadLocalRandom.current().nextLong(lastNs * 2 / 5, lastNs + 1));
     }
 
     private boolean isProved(ProvedWins proved, Digest auction, String account) {
@@ -368,7 +385,7 @@ public final class Reader {
                     ProvedLot proved = reply.as(ProvedLot.class);
                     return verified(proved, proved.lot() == lot && proved.verify(cluster, auction));
                 })
-                .awaitingResult(closeNs(auction))
+                .awaitingResult(auction, closeNs(auction))
                 .proven();
     }
 
@@ -386,7 +403,7 @@ public final class Reader {
                                     return verified(proved, asked && proved.verify(cluster, auction))
                                             .each();
                                 })
-                        .awaitingResult(closeNs(auction))
+                        .awaitingResult(auction, closeNs(auction))
                         .proven())
                 .toList();
         return Futures.map(

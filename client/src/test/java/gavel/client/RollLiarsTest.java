@@ -10,6 +10,7 @@ import gavel.client.net.Frames;
 import gavel.client.read.RollReader;
 import gavel.client.read.Watch;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
@@ -17,6 +18,7 @@ import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
@@ -32,8 +34,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,6 +151,43 @@ class RollLiarsTest {
             assertThat(watch.witness()).isEmpty();
             assertThat(watch.current()).isEmpty();
         }
+    }
+
+    @Test
+    void aWaitForALateResultStaysWithOneValidatorThatProvesTheDelay() throws Exception {
+        awaitWins(() -> extract(RollQuestion.SHARED, 0, scheduled(Stage.CLOSED), now(0)));
+        assertThat(servers.validatorsAsked()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "settled", "another auction", "too few votes"})
+    void aFalseProofOfADelayKeepsNobodyWaiting(String flaw) throws Exception {
+        List<Long> old = now(HOUR_NS).stream().map(ns -> ns - 6_000_000_000L).toList();
+        awaitWins(() -> switch (flaw) {
+            case "old" -> extract(RollQuestion.SHARED, 0, scheduled(Stage.CLOSED), old);
+            case "settled" -> extract(RollQuestion.SHARED, 0, scheduled(Stage.SETTLED), now(0));
+            case "another auction" -> extract(RollQuestion.SHARED, 0, TRUE, now(0));
+            default -> extract(RollQuestion.SHARED, 0, scheduled(Stage.CLOSED), now(0).subList(0, QUORUM - 1));
+        });
+        assertThat(servers.validatorsAsked()).hasSizeGreaterThan(LIARS);
+    }
+
+    /** For twenty polls, an hour after the close. */
+    private void awaitWins(Supplier<Extract> proof) throws InterruptedException {
+        CountDownLatch polls = new CountDownLatch(20);
+        servers.script = asked -> {
+            asked.send(Frames.NOTICE, Wire.encode(proof.get()));
+            asked.send(204, new byte[0]);
+            polls.countDown();
+        };
+        var wins = client.reader().wins(scheduled(Stage.CLOSED).auctions().getFirst(), "anna");
+        polls.await();
+        wins.cancel(false);
+    }
+
+    private static Schedule scheduled(Stage stage) {
+        AuctionInfo auction = new AuctionInfo(AUCTION, "day", Times.nowNs() - HOUR_NS, 1, stage, Optional.empty());
+        return new Schedule(0, List.of(auction), Optional.empty());
     }
 
     @Test

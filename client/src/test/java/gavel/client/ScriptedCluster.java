@@ -104,8 +104,7 @@ public final class ScriptedCluster implements AutoCloseable {
         }
 
         void notice() {
-            var _ = channel.writeAndFlush(
-                    Unpooled.wrappedBuffer(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes()));
+            send(Frames.NOTICE, new byte[0]);
         }
 
         void hangUp() {

@@ -9,6 +9,8 @@ import gavel.client.clock.Times;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Means;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.node.web.Board;
 import gavel.protocol.Listing;
@@ -17,6 +19,7 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Hush;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +83,8 @@ final class Desk {
         doubt.throwIfRaised();
         past.hear();
         try {
-            return overview(auctions, trader.account());
+            AccountInfo account = trader.account();
+            return overview(auctions, account, Means.read(trader, account, auctions));
         } catch (ClusterException e) {
             if (!e.isRefusal()) {
                 throw e;
@@ -92,9 +96,31 @@ final class Desk {
     /** As the last push has it, which may be some seconds old. If pushes are late it fails, since more questions would not help. */
     Overview pushedOverview() {
         if (watch.isLate()) {
-            throw new ClusterException(false, "no validator has lately shown a quorum's signatures");
+            throw late();
         }
-        return watch.current().flatMap(this::overview).orElseGet(this::overview);
+        return watch.latest().flatMap(this::overview).orElseGet(this::overview);
+    }
+
+    /**
+     * The folder's, while pushes keep it current. Otherwise it reads, but not around the close, where a crowd of pages would keep
+     * a slow cluster so.
+     */
+    Statement pushedStatement(Digest auction, Bids bids, Progress progress) {
+        AuctionInfo info = locate(auction).auction();
+        boolean isClosing = Hush.PROGRAMS.covers(info.closeNs(), client.clock().guessNs());
+        if (isClosing && !info.hasEnded() && watch.isLate()) {
+            throw late();
+        }
+        return watch.latest()
+                .flatMap(push -> push.holding(auction))
+                .filter(_ -> !info.hasEnded())
+                .map(_ -> bids.storedStatement())
+                .filter(kept -> isClosing || kept.caveats().doubt().isEmpty())
+                .orElseGet(() -> bids.statement(progress));
+    }
+
+    private static ClusterException late() {
+        return new ClusterException(false, "no validator has lately shown a quorum's signatures");
     }
 
     private Optional<Overview> overview(Extract extract) {
@@ -102,12 +128,12 @@ final class Desk {
         past.hear();
         return trader.account(extract)
                 .filter(_ -> extract.schedule().successor().isEmpty())
-                .map(account -> overview(trader.knownAuctions(), account));
+                .map(account -> overview(
+                        trader.knownAuctions(), account, Means.stored(trader, account, trader.knownAuctions())));
     }
 
-    private Overview overview(List<AuctionInfo> auctions, AccountInfo account) {
+    private Overview overview(List<AuctionInfo> auctions, AccountInfo account, Means means) {
         Balance balance = account.balance();
-        Means means = Means.read(trader, account, auctions);
         Funds funds = new Funds(means.free().filter(_ -> means.doubt().isEmpty()), balance.held(), balance.charged());
         return overview(auctions, Optional.of(funds), Optional.empty());
     }

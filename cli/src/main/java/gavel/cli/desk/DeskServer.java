@@ -238,7 +238,9 @@ final class DeskServer implements AutoCloseable {
         Bids bids = Boolean.parseBoolean(earlier)
                 ? desk.bids(auction(http))
                 : desk.bids(auction(http)).recent();
-        Statement all = stored(http) ? bids.storedStatement() : bids.statement(progress);
+        Statement all = stored(http)
+                ? bids.storedStatement()
+                : pushed(http) ? desk.pushedStatement(auction(http), bids, progress) : bids.statement(progress);
         return Boolean.parseBoolean(earlier) || earlier.equals("recent")
                 ? all
                 : new Statement(all.auction(), all.bids(), List.of(), all.exposure(), all.caveats());
@@ -261,7 +263,11 @@ final class DeskServer implements AutoCloseable {
         if (stored(http)) {
             return desk.storedOverview();
         }
-        return Boolean.parseBoolean(http.request().getParam("pushed")) ? desk.pushedOverview() : desk.overview();
+        return pushed(http) ? desk.pushedOverview() : desk.overview();
+    }
+
+    private static boolean pushed(RoutingContext http) {
+        return Boolean.parseBoolean(http.request().getParam("pushed"));
     }
 
     private static boolean stored(RoutingContext http) {

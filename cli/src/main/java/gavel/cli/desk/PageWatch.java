@@ -36,13 +36,14 @@ final class PageWatch {
         Optional<Integer> witness = it.watch().witness();
         return new Pulse(
                 witness,
+                it.watch().wholeNs().stream().mapToObj(Long::toString).findAny(),
                 trader.knownAuctions().reversed().stream()
                         .filter(auction -> witness.isPresent() && auction.name().equals(auctionName))
                         .findFirst());
     }
 
     /** The last push, if a page is open and the next is not overdue. */
-    synchronized Optional<Extract> current() {
+    synchronized Optional<Extract> latest() {
         return started.flatMap(it -> it.watch().latest());
     }
 

@@ -29,7 +29,7 @@ public final class RehearsedPage implements DeskPage {
         ExecutorService polls = Executors.newVirtualThreadPerTaskExecutor();
         try (PastClusters past = new PastClusters(List.of(), trader.folder())) {
             Desk desk = new Desk(client, trader, past, new Shifts<>());
-            Runnable read = () -> desk.bids(id).statement(Progress.NONE);
+            Runnable read = () -> desk.pushedStatement(id, desk.bids(id).recent(), Progress.NONE);
             insist(desk::overview);
             insist(read);
             poll(polls, PULSE, () -> desk.pulse(id));

@@ -10,6 +10,10 @@ import gavel.client.net.Reply;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,9 +23,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -53,8 +59,8 @@ public final class Inquiry<T> {
     /** From then on each poll in vain adds another, so that an honest validator has one well within 30 s of the close. */
     private static final Duration RESULT_IS_LATE = Duration.ofSeconds(12);
 
-    /** A crowd's polls take the opening's processors, so in a slow cluster that begins as late as it can. */
-    private static final Duration LATER_IF_SLOW = Duration.ofSeconds(6);
+    /** A validator is kept while it shows that the auction had not ended so lately. The result is then not late until twice that. */
+    private static final Duration PROOF_SERVES = Duration.ofSeconds(5);
 
     /** What a refusal claims. */
     private record Refusal(int status, String detail) {
@@ -68,6 +74,7 @@ public final class Inquiry<T> {
     }
 
     private final Client client;
+    private final int shard;
     private final Links links;
     private final int overlap;
     private final Call call;
@@ -83,6 +90,8 @@ public final class Inquiry<T> {
     private boolean polling;
     private boolean expectsNotices;
     private Optional<Backoff> backoff = Optional.empty();
+    private Optional<Digest> awaited = Optional.empty();
+    private long startNs;
     private long lateFromNs = Long.MAX_VALUE;
     private int atOnce = 1;
     private Round round = new Round(0);
@@ -111,6 +120,9 @@ public final class Inquiry<T> {
         /** Those in flight that owe a notice. */
         final Set<Integer> unnoticed = new HashSet<>();
 
+        /** Those that have just proved that the result is not theirs to give yet. */
+        final Set<Integer> excused = new HashSet<>();
+
         int overdue;
         int heard;
         int withoutQuorum;
@@ -130,6 +142,7 @@ public final class Inquiry<T> {
     /** The same for a {@code read} that needs to know who answered. */
     public Inquiry(Client client, int shard, Call call, BiFunction<Integer, Reply, T> read) {
         this.client = client;
+        this.shard = shard;
         this.links = client.links(shard);
         this.overlap = client.cluster().overlap();
         this.fewest = overlap;
@@ -155,10 +168,17 @@ public final class Inquiry<T> {
     }
 
     /** The same for what comes with the result of an auction that closes then. */
-    public Inquiry<T> awaitingResult(long closeNs) {
+    public Inquiry<T> awaitingResult(Digest auction, long closeNs) {
+        awaited = Optional.of(auction);
         lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
         backoff = Optional.of(new Backoff(links));
         return patiently();
+    }
+
+    /** Asks nobody for so long. */
+    public Inquiry<T> after(Duration delay) {
+        startNs = delay.toNanos();
+        return this;
     }
 
     /** For a long poll that validators answer with a notice at once. One that sends none is not waited for. */
@@ -206,7 +226,8 @@ public final class Inquiry<T> {
     /** Answers from at least 2q - n validators whose {@code claim}s are equal. */
     public CompletableFuture<List<T>> agreed(Function<T, ?> claim) {
         this.claim = claim;
-        links.loop().execute(this::nextRound);
+        links.loop()
+                .execute(startNs > 0 ? () -> timer = links.loop().after(startNs, this::nextRound) : this::nextRound);
         return result;
     }
 
@@ -286,7 +307,7 @@ public final class Inquiry<T> {
     }
 
     private void widenIfLate() {
-        if (links.wallNs() - (links.routes().isSlow() ? LATER_IF_SLOW.toNanos() : 0) >= lateFromNs) {
+        if (links.wallNs() >= lateFromNs) {
             atOnce = Math.min(
                     atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
         }
@@ -294,13 +315,17 @@ public final class Inquiry<T> {
 
     private void ask(Round asked, int validator) {
         asked.flying.add(validator);
-        if (expectsNotices) {
+        if (!asked.excused.remove(validator) && expectsNotices) {
             awaitNotice(asked, validator);
         }
+        AtomicReference<byte[]> notice = new AtomicReference<>(new byte[0]);
         var _ = links.to(validator)
-                .call(call, () -> asked.unnoticed.remove(validator))
+                .call(call, body -> {
+                    notice.set(body);
+                    asked.unnoticed.remove(validator);
+                })
                 .whenComplete((_, _) -> asked.inHand.add(validator))
-                .thenApplyAsync(reply -> weigh(asked, validator, reply))
+                .thenApplyAsync(reply -> weigh(asked, validator, reply, notice.get()))
                 .exceptionally(error -> () -> {
                     trouble = "validator " + validator + ": "
                             + Futures.cause(error).getMessage();
@@ -337,15 +362,41 @@ public final class Inquiry<T> {
         });
     }
 
+    /** The time at which the auction had not ended, if the notice proves any. */
+    private OptionalLong unendedNs(byte[] notice) {
+        if (awaited.isEmpty() || notice.length == 0) {
+            return OptionalLong.empty();
+        }
+        Extract extract = Wire.decode(Extract.class, notice);
+        boolean proves =
+                extract.schedule().auctions().stream().anyMatch(it -> it.id().equals(awaited.get()) && !it.hasEnded())
+                        && extract.statement(RollQuestion.SHARED)
+                                .filter(statement -> client.certificates()
+                                        .verify(shard, statement, extract.certificate())
+                                        .join())
+                                .isPresent();
+        return proves ? OptionalLong.of(extract.certificate().stampNs(client.cluster())) : OptionalLong.empty();
+    }
+
+    private void onNotYet(Round asked, int validator, OptionalLong unendedNs) {
+        if (unendedNs.isPresent() && links.wallNs() - unendedNs.getAsLong() < PROOF_SERVES.toNanos()) {
+            lateFromNs = Math.max(lateFromNs, unendedNs.getAsLong() + 2 * PROOF_SERVES.toNanos());
+            atOnce = 1;
+            asked.excused.add(validator);
+            asked.unasked.addFirst(validator);
+            return;
+        }
+        widenIfLate();
+        if (++asked.notYet % POLLS_PER_MOVE != 0) {
+            asked.unasked.add(Math.min(links.standing() - 1, asked.unasked.size()), validator);
+        }
+    }
+
     /** Does the costly part here, and returns what the loop must then do. */
-    private Runnable weigh(Round asked, int validator, Reply reply) {
+    private Runnable weigh(Round asked, int validator, Reply reply, byte[] notice) {
         if (polling && reply.isNotYet()) {
-            return () -> {
-                widenIfLate();
-                if (++asked.notYet % POLLS_PER_MOVE != 0) {
-                    asked.unasked.add(Math.min(links.standing() - 1, asked.unasked.size()), validator);
-                }
-            };
+            OptionalLong unendedNs = unendedNs(notice);
+            return () -> onNotYet(asked, validator, unendedNs);
         }
         if (reply.status() == Urls.ARCHIVED_STATUS) {
             // Each administrator archives on its own, so this is no refusal until all have been asked.

@@ -126,24 +126,17 @@ public final class Link {
     }
 
     /** The same for a call that may get a notice. */
-    public CompletableFuture<Reply> call(Call call, Runnable onNotice) {
+    public CompletableFuture<Reply> call(Call call, Consumer<byte[]> onNotice) {
         return call(call, true, onNotice);
     }
 
     CompletableFuture<Reply> call(Call call, boolean repeatable) {
-        return call(call, repeatable, () -> {});
+        return call(call, repeatable, _ -> {});
     }
 
-    private CompletableFuture<Reply> call(Call call, boolean repeatable, Runnable onNotice) {
+    private CompletableFuture<Reply> call(Call call, boolean repeatable, Consumer<byte[]> onNotice) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        add(new Request(
-                call,
-                repeatable,
-                false,
-                begin(call),
-                _ -> onNotice.run(),
-                reply::complete,
-                reply::completeExceptionally));
+        add(new Request(call, repeatable, false, begin(call), onNotice, reply::complete, reply::completeExceptionally));
         return reply;
     }
 

@@ -205,7 +205,7 @@ public final class RollReader {
             Moment began = Moment.now();
             RollQuestion question = question(validator, holder);
             CompletableFuture<Reply> answer = links.to(validator)
-                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), () -> isSlow = true);
+                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), _ -> isSlow = true);
             var _ = answer.thenComposeAsync(reply -> {
                         long answeredNs = System.nanoTime();
                         return verify(shard, question, reply).thenAccept(extract -> {

@@ -11,6 +11,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Hush;
 import gavel.protocol.roll.RollQuestion;
 import gavel.wire.Wire;
 import java.time.Duration;
@@ -30,13 +31,13 @@ import org.jspecify.annotations.Nullable;
  * old each later one is. So a liar can delay a view, and cannot hide that it does.
  */
 public final class Watch implements AutoCloseable {
-    /** A validator is left once its pushes are so much older than they should be. Under load they give way to bids. */
+    /** A program leaves a validator once its pushes are so much older than they should be. Under load they give way to bids. */
     private static final Duration SLACK = Duration.ofSeconds(30);
 
     /** A push that took longer would misdate an instruction. */
     private static final Duration PROMPT = Duration.ofSeconds(1);
 
-    /** A view that is so much older than it should be is not called current. */
+    /** A view that is so much older than it should be is not called current, and a page then leaves its validator. */
     private static final Duration LATE = Duration.ofSeconds(5);
 
     private static final Duration CLOSING = Duration.ofSeconds(3);
@@ -60,7 +61,11 @@ public final class Watch implements AutoCloseable {
     }
 
     /** @param at when the validators' time was its {@link Extract#throughNs} */
-    private record Pushed(int validator, Extract extract, Moment at) {}
+    private record Pushed(int validator, Extract extract, Moment at) {
+        long timeNs(Moment now) {
+            return extract.throughNs() + at.until(now).toNanos();
+        }
+    }
 
     private final Client client;
     private final int shard;
@@ -75,6 +80,7 @@ public final class Watch implements AutoCloseable {
 
     private volatile Optional<Pushed> verified = Optional.empty();
     private volatile Optional<Pushed> kept = Optional.empty();
+    private volatile OptionalLong wholeNs = OptionalLong.empty();
     private volatile boolean closed;
 
     /** If it is prompt, a change comes as soon as the validator has time, and not only with the next regular push. */
@@ -94,7 +100,16 @@ public final class Watch implements AutoCloseable {
 
     /** The last extract, if the keeper has taken it whole and the next is not overdue. */
     public Optional<Extract> current() {
-        return latest().filter(push -> push.schedule().auctions().stream().noneMatch(it -> isClosing(it, push)));
+        return latest().filter(Watch::isWhole);
+    }
+
+    /** The validators' time up to which the keeper has every entry with a receipt and every confirmed order, once it has any. */
+    public OptionalLong wholeNs() {
+        return wholeNs;
+    }
+
+    private static boolean isWhole(Extract push) {
+        return push.schedule().auctions().stream().noneMatch(it -> isClosing(it, push));
     }
 
     /** Like {@link #current}, but the keeper may have left out the entries of an auction that is closing. */
@@ -163,6 +178,9 @@ public final class Watch implements AutoCloseable {
         private volatile boolean over;
         private volatile boolean hasPushed;
 
+        /** When it last found that no push was to be expected. It belongs to the loop. */
+        private long hushedNs = asked.stopwatchNs();
+
         // These belong to the checks, which run one after another.
         private RollQuestion moved;
 
@@ -188,13 +206,23 @@ public final class Watch implements AutoCloseable {
 
         private void look() {
             Moment now = Moment.now();
-            Duration allowed = Limits.PUSH.plus(SLACK);
-            boolean isOld = now.stopwatchNs() - throughNs > allowed.toNanos();
+            if (!prompt && isHushed(now)) {
+                hushedNs = now.stopwatchNs();
+            }
+            long allowedNs = Limits.PUSH.plus(prompt ? LATE : SLACK).toNanos();
+            boolean isOld = now.stopwatchNs() - throughNs > allowedNs
+                    && (!hasPushed || prompt || now.stopwatchNs() - hushedNs > Limits.PUSH.toNanos());
             if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
                 var _ = links.loop().after(LOOK.toNanos(), this::look);
             }
+        }
+
+        private boolean isHushed(Moment now) {
+            return verified.stream()
+                    .anyMatch(push -> push.extract().schedule().auctions().stream()
+                            .anyMatch(it -> !it.hasEnded() && Hush.PROGRAMS.covers(it.closeNs(), push.timeNs(now))));
         }
 
         private void onReply(Reply reply) {
@@ -243,6 +271,9 @@ public final class Watch implements AutoCloseable {
             }
             moved = moved.after(extract);
             kept = pushed;
+            if (isWhole(extract)) {
+                wholeNs = OptionalLong.of(Math.max(wholeNs.orElse(0), extract.throughNs()));
+            }
         }
 
         void leave() {

@@ -108,7 +108,18 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** A first extract has every entry with a receipt. One that it lacks is often on its way from another command. */
     private void lookUpAmong(Extracts.Shown shown, Progress progress) {
-        if (!shown.question().known(auction.id()).chains().isEmpty()) {
+        if (shown.isPushed()) {
+            // Whichever process sent the folder's own is about to store their receipts.
+            trader.sender(auction.id())
+                    .lookUp(
+                            inDoubt -> mayHaveReceipts(
+                                    inDoubt.stream()
+                                            .filter(word -> !word.isOwn())
+                                            .toList(),
+                                    SINGLES),
+                            progress);
+            return;
+        } else if (!shown.question().known(auction.id()).chains().isEmpty()) {
             lookUp(SINGLES, progress);
             return;
         }

@@ -7,6 +7,7 @@ import gavel.protocol.api.Balance;
 import gavel.protocol.market.Collateral;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * What an account can still bid with. Its balance alone does not tell, since validators cannot see an exposure.
@@ -21,13 +22,24 @@ public record Means(Optional<Money> free, Optional<Money> exposure, Optional<Mon
 
     /** Reads the bids under credit limits, and all others too if a waiting payout's money may be serving them. */
     public static Means read(Trader trader, AccountInfo account, List<AuctionInfo> auctions) {
+        return of(trader, account, auctions, auction -> Survey.await(auction.survey.start(Survey.Depth.WHOLE)));
+    }
+
+    /** The same for a folder that has just taken the extract that shows this account. It asks nothing. */
+    public static Means stored(Trader trader, AccountInfo account, List<AuctionInfo> auctions) {
+        return of(trader, account, auctions, auction -> auction.survey.last());
+    }
+
+    private static Means of(
+            Trader trader, AccountInfo account, List<AuctionInfo> auctions, Function<OwnAuction, Survey.Reading> read) {
         Balance balance = account.balance();
         boolean mayExceed = balance.held().compareTo(balance.funds()) > 0;
         List<Part> parts = auctions.stream()
                 .filter(auction -> account.admission(auction.id()).isPresent())
                 .filter(auction ->
                         trader.bids(auction).listing().market().collateral() == Collateral.LIMIT || mayExceed)
-                .map(auction -> read(trader.auction(auction.id())))
+                .map(auction -> trader.auction(auction.id()))
+                .map(auction -> part(auction, read.apply(auction)))
                 .toList();
         Optional<Money> exposure = parts.stream()
                 .flatMap(it -> it.exposure().stream())
@@ -43,8 +55,7 @@ public record Means(Optional<Money> free, Optional<Money> exposure, Optional<Mon
                 parts.stream().flatMap(it -> it.caveats().doubt().stream()).findFirst());
     }
 
-    private static Part read(OwnAuction auction) {
-        Survey.Reading reading = Survey.await(auction.survey.start(Survey.Depth.WHOLE));
+    private static Part part(OwnAuction auction, Survey.Reading reading) {
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> new Part(

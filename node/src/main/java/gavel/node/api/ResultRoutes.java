@@ -15,11 +15,13 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.ProvedPage;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,11 +30,24 @@ import java.util.function.Predicate;
 final class ResultRoutes {
     private static final int MOST_WAITING = 40_000;
 
+    /** A cancellation is no news here, so those who come so soon after a look hear of it at their next poll. */
+    private static final Duration LOOK_SERVES = Duration.ofMillis(250);
+
     private final Backend backend;
     private final AuctionRoutes auctions;
     private final Results results;
     private final EncodedReplies whole = new EncodedReplies();
     private final Map<Request, Waiter> waiting = new ConcurrentHashMap<>();
+
+    private final Delays delays;
+
+    /** How often any auction's result, rows or awards have become readable. */
+    private final AtomicLong news = new AtomicLong();
+
+    private volatile Optional<Unopened> unopened = Optional.empty();
+
+    /** An auction that had no result after so much news. Until a moment later, the crowd at its close waits without a look. */
+    private record Unopened(AuctionInfo auction, long news, long atNs) {}
 
     /** @param isEarly whether it needs more than the result, and that is on its way */
     private record Waiter(Digest auction, BooleanSupplier isEarly, Consumer<Published> answer) {}
@@ -41,9 +56,12 @@ final class ResultRoutes {
         this.backend = backend;
         this.auctions = auctions;
         this.results = backend.validator().results();
-        // Not the common pool, whose threads may have been made by the warm-up, and have its low priority.
-        results.subscribe(
-                auction -> Thread.ofPlatform().name("api-wake").daemon().start(() -> wake(auction)));
+        this.delays = new Delays(backend);
+        results.subscribe(auction -> {
+            news.incrementAndGet();
+            // Not the common pool, whose threads may have been made by the warm-up, and have its low priority.
+            Thread.ofPlatform().name("api-wake").daemon().start(() -> wake(auction));
+        });
     }
 
     void result(Request request) {
@@ -222,6 +240,13 @@ final class ResultRoutes {
             Request request, BooleanSupplier fromMemory, BooleanSupplier isEarly, Consumer<Published> answer) {
         Waiter waiter = new Waiter(request.auction(), isEarly, answer);
         int waitMs = request.waitMs();
+        Optional<Unopened> known = unopened.filter(it -> it.auction().id().equals(waiter.auction())
+                && it.news() == news.get()
+                && System.nanoTime() - it.atNs() < LOOK_SERVES.toNanos());
+        if (known.isPresent()) {
+            park(request, waiter, waitMs, known.get());
+            return;
+        }
         backend.quickly(request, () -> {
             if (!fromMemory.getAsBoolean()) {
                 auctions.onceListed(request, waiter.auction(), () -> load(request, waiter, waitMs));
@@ -237,26 +262,43 @@ final class ResultRoutes {
                     Problem.Kind.CANCELLED,
                     "the auction was cancelled: " + info.reason().orElseThrow());
         }
-        backend.loads()
-                .runFromCore(
-                        request,
-                        () -> results.load(waiter.auction())
-                                .filter(_ -> !waiter.isEarly().getAsBoolean())
-                                .ifPresentOrElse(waiter.answer(), () -> park(request, waiter, waitMs)));
+        Unopened seen = new Unopened(info, news.get(), System.nanoTime());
+        backend.loads().runFromCore(request, () -> {
+            Optional<Published> published = results.load(waiter.auction());
+            if (published.isEmpty()) {
+                unopened = Optional.of(seen);
+            }
+            published
+                    .filter(_ -> !waiter.isEarly().getAsBoolean())
+                    .ifPresentOrElse(waiter.answer(), () -> park(request, waiter, waitMs, seen));
+        });
     }
 
-    private void park(Request request, Waiter waiter, int waitMs) {
+    private void park(Request request, Waiter waiter, int waitMs, Unopened seen) {
         if (waiting.size() >= MOST_WAITING) {
             throw Problem.busy(Overload.RESULT_READERS, "too many readers are waiting");
         }
         waiting.put(request, waiter);
         request.incoming().charge().whenOver(() -> waiting.remove(request));
-        // The result may have come since the first look.
-        look(request, waiter);
-        request.onLoop(() -> request.after(waitMs, () -> {
-            if (waiting.remove(request) != null) {
-                request.replyNotYet();
+        if (seen.news() != news.get()) {
+            backend.quickly(request, () -> look(request, waiter));
+        }
+
+        long leadMs = Math.min(waitMs, Delays.LEAD.toMillis());
+        request.onLoop(() -> request.after(waitMs - leadMs, () -> {
+            boolean isLate = leadMs > 0
+                    && request.wantsWire()
+                    && backend.validator().self().host().wallNs()
+                            > seen.auction().closeNs() + Delays.LEAD.toNanos();
+            if (isLate) {
+                delays.order();
             }
+            var _ = request.after(leadMs, () -> {
+                if (waiting.remove(request) != null) {
+                    delays.proof().filter(_ -> isLate).ifPresent(request.incoming()::notice);
+                    request.incoming().reply(new byte[0]);
+                }
+            });
         }));
     }
 

@@ -9,6 +9,7 @@ import gavel.node.port.FairQueue;
 import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Asker;
 import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Hush;
 import gavel.protocol.roll.RollQuestion;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 
 /**
  * Pushes extracts to the connections that watch an account. A watcher has one under way at most, so when the read budget is short
@@ -34,10 +34,12 @@ final class Watchers {
 
     private static final int CHANGES_IN_A_RUSH = 25;
 
-    /** Around a close only pages get regular pushes. The gap is too short for a program to leave its validator, or to lose the time. */
-    private static final Duration HUSH_BEFORE = Duration.ofSeconds(15);
+    private static final int CHANGES_IN_A_HUSH = 2;
 
-    private static final Duration HUSH_AFTER = Duration.ofSeconds(8);
+    /** After a hush all programs are due at once. They are served over so many scans, unless they are few. */
+    private static final int SCANS_FOR_ALL = 8;
+
+    private static final int FEW = 64;
 
     /** A key's oldest watch here ends when it has more. */
     private static final int MOST_FOR_A_KEY = 16;
@@ -46,6 +48,9 @@ final class Watchers {
 
     /** What a scan found of the ledger, and of one key's entries. */
     private record Seen(long atNs, long height, long entries) {}
+
+    /** The most changes and programs that one scan pushes. Pages get their regular pushes in any case. */
+    private record Pace(int changes, int programs, boolean servesTheBusy) {}
 
     /** Its fields belong to the pushes' thread. */
     private static final class Watcher {
@@ -65,11 +70,13 @@ final class Watchers {
         }
 
         /** A busy account is served before it lacks more than an extract has, or it would have to ask a quorum. */
-        boolean isDue(Seen now, boolean isHushed) {
-            return now.entries() - pushed.entries() >= Limits.OWN_ENTRIES / 4
-                    || ((prompt || !isHushed)
-                            && now.atNs() - pushed.atNs()
-                                    >= Limits.PUSH.minus(SCAN.multipliedBy(2)).toNanos());
+        boolean isFallingBehind(Seen now) {
+            return now.entries() - pushed.entries() >= Limits.OWN_ENTRIES / 4;
+        }
+
+        boolean isDue(Seen now) {
+            return now.atNs() - pushed.atNs()
+                    >= Limits.PUSH.minus(SCAN.multipliedBy(2)).toNanos();
         }
 
         boolean hasNews(Seen now) {
@@ -143,9 +150,8 @@ final class Watchers {
         self.host().afterAbout(isRush() ? SCAN.multipliedBy(2) : SCAN, () -> {
             rolls.refresh();
             long height = backend.ledger().height();
-            int changes = isRush() ? CHANGES_IN_A_RUSH : RollMessage.MOST_ASKERS;
-            boolean isHushed = isHushed();
-            Runnable scan = self.liveness().hasQuorum() ? () -> scan(height, changes, isHushed) : this::endPromptOnes;
+            Pace pace = pace();
+            Runnable scan = self.liveness().hasQuorum() ? () -> scan(height, pace) : this::endPromptOnes;
             if (!pushes.offer(this, 0, scan)) {
                 planScan();
             }
@@ -157,11 +163,20 @@ final class Watchers {
         return backend.ledger().unsettled().stream().anyMatch(it -> it.listing().closeNs() < soonNs);
     }
 
-    private boolean isHushed() {
+    private Pace pace() {
+        if (isIn(Hush.ALL)) {
+            return new Pace(CHANGES_IN_A_HUSH, 0, false);
+        }
+        return new Pace(
+                isRush() ? CHANGES_IN_A_RUSH : RollMessage.MOST_ASKERS,
+                isIn(Hush.PROGRAMS) ? 0 : Math.max(FEW, watchers.size() / SCANS_FOR_ALL),
+                true);
+    }
+
+    private boolean isIn(Hush hush) {
         long nowNs = backend.validator().self().host().wallNs();
-        return Stream.concat(backend.ledger().unsettled().stream(), backend.ledger().lastSettled().stream())
-                .mapToLong(it -> it.listing().closeNs() - nowNs)
-                .anyMatch(leftNs -> leftNs < HUSH_BEFORE.toNanos() && leftNs > -HUSH_AFTER.toNanos());
+        return backend.ledger().unsettled().stream()
+                .anyMatch(it -> hush.covers(it.listing().closeNs(), nowNs));
     }
 
     /** A page is to show at once that there is no quorum, unless another validator has one. */
@@ -173,7 +188,7 @@ final class Watchers {
         backend.onCore(this::planScan);
     }
 
-    private void scan(long height, int mostChanges, boolean isHushed) {
+    private void scan(long height, Pace pace) {
         if (watchers.isEmpty()) {
             scanning.set(false);
             return;
@@ -182,22 +197,35 @@ final class Watchers {
         long nowNs = System.nanoTime();
         List<Runnable> asks = new ArrayList<>();
         List<Map.Entry<Watcher, Seen>> changed = new ArrayList<>();
+        List<Map.Entry<Watcher, Seen>> programs = new ArrayList<>();
         for (Watcher watcher : watchers.values()) {
+            if (watcher.underWay) {
+                continue;
+            }
             Seen seen = new Seen(nowNs, height, rolls.entriesOf(watcher.key));
-            if (!watcher.underWay && watcher.isDue(seen, isHushed)) {
+            if ((watcher.prompt && watcher.isDue(seen)) || (pace.servesTheBusy() && watcher.isFallingBehind(seen))) {
                 asks.add(ask(watcher, seen));
-            } else if (!watcher.underWay && watcher.hasNews(seen)) {
+            } else if (watcher.isDue(seen)) {
+                programs.add(Map.entry(watcher, seen));
+            } else if (watcher.hasNews(seen)) {
                 changed.add(Map.entry(watcher, seen));
             }
         }
-        changed.stream()
-                .sorted(Comparator.comparingLong(it -> it.getKey().pushed.atNs() - nowNs))
-                .limit(mostChanges)
-                .forEach(it -> asks.add(ask(it.getKey(), it.getValue())));
+        asks.addAll(askOldest(changed, pace.changes()));
+        asks.addAll(askOldest(programs, pace.programs()));
         backend.onCore(() -> {
             asks.forEach(Runnable::run);
             planScan();
         });
+    }
+
+    private List<Runnable> askOldest(List<Map.Entry<Watcher, Seen>> waiting, int most) {
+        return waiting.stream()
+                .sorted(Comparator.comparingLong(
+                        it -> it.getKey().pushed.atNs() - it.getValue().atNs()))
+                .limit(most)
+                .map(it -> ask(it.getKey(), it.getValue()))
+                .toList();
     }
 
     /** Returns what the core's thread must do. */

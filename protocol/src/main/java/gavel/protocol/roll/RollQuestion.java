@@ -23,6 +23,9 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
     private static final Domain SALT = new Domain("roll-salt");
     private static final int MOST_CHAINS = 512;
 
+    /** One whose answer serves everybody alike. Only its signers' times show how old that is. */
+    public static final RollQuestion SHARED = anonymous(Digest.ZERO);
+
     /** It names the validator, which therefore cannot pass the question on. */
     public record Signed(VerifyingKey key, Signature signature) {}
 
