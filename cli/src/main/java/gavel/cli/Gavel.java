@@ -58,6 +58,7 @@ public final class Gavel {
             ValidatorCommand.class,
             SimulateCommand.class,
             AuditCommand.class,
+            KeyCommand.class,
             PrepareCommand.class);
 
     private static final List<String> TALKATIVE = List.of("account", "auction", "bid", "exchange");

@@ -1,5 +1,6 @@
 package gavel.sheet;
 
+import gavel.protocol.file.SavedText;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;

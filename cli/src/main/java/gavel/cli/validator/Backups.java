@@ -1,12 +1,12 @@
 package gavel.cli.validator;
 
+import gavel.cli.PassphraseOption;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.node.keys.KeyBackup;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.Drafts;
 import gavel.protocol.file.DurableFiles;
-import gavel.sheet.SavedText;
 import gavel.wire.Digest;
 import java.io.Console;
 import java.io.IOException;
@@ -40,34 +40,6 @@ final class Backups {
 
     private Backups() {}
 
-    static final class Passphrase {
-        @Option(
-                names = "--passphrase-file",
-                paramLabel = "FILE",
-                description = "Take the passphrase from this file's first line, instead of asking for it.")
-        private Path file;
-
-        @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
-        char[] read(boolean twice) throws IOException {
-            if (file != null) {
-                return SavedText.decode(Files.readAllBytes(file))
-                        .lines()
-                        .findFirst()
-                        .orElse("")
-                        .toCharArray();
-            }
-            Console console = System.console();
-            if (console == null) {
-                throw new IllegalArgumentException("there is no terminal to ask at; give --passphrase-file");
-            }
-            char[] passphrase = Objects.requireNonNullElse(console.readPassword("Passphrase: "), new char[0]);
-            if (twice && !Arrays.equals(passphrase, console.readPassword("Again: "))) {
-                throw new IllegalArgumentException("the two passphrases differ");
-            }
-            return passphrase;
-        }
-    }
-
     @Command(
             name = "backup",
             description = "Write the identity and every key share to one file, encrypted under a passphrase.",
@@ -80,13 +52,13 @@ final class Backups {
         private Path out;
 
         @Mixin
-        private Passphrase passphrase;
+        private PassphraseOption passphrase;
 
         @Override
         protected Exit run() throws IOException {
             KeyFolder keys = KeyFolder.open(config.readUnchecked().keys());
             Drafts.removeAbandoned(DurableFiles.parent(out));
-            KeyBackup.FORMAT.write(out, KeyBackup.of(keys, passphrase.read(true)));
+            KeyBackup.FORMAT.write(out, KeyBackup.of(keys, passphrase.readNew()));
             Moved moved = Moved.of(out, keys);
             print(moved, moved::write);
             return Exit.OK;
@@ -105,11 +77,11 @@ final class Backups {
         private Path keys;
 
         @Mixin
-        private Passphrase passphrase;
+        private PassphraseOption passphrase;
 
         @Override
         protected Exit run() throws IOException {
-            Moved moved = Moved.of(keys, KeyBackup.FORMAT.read(backup).restore(keys, passphrase.read(false)));
+            Moved moved = Moved.of(keys, KeyBackup.FORMAT.read(backup).restore(keys, passphrase.read()));
             print(moved, moved::write);
             return Exit.OK;
         }

@@ -22,7 +22,7 @@ class PassphraseFileTest {
             // Releases up to 4.0.0 took the mark in.
             KeyBackup.FORMAT.write(
                     folder.resolve("old.json"),
-                    KeyBackup.of(KeyFolder.open(folder.resolve("restored")), "\uFEFFa long passphrase".toCharArray()));
+                    KeyBackup.of(KeyFolder.open(folder.resolve("restored")), "\uFEFFa long passphrase"));
             admin.ok("validator restore @old.json --keys @again --passphrase-file @marked");
         }
     }

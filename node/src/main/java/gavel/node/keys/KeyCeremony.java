@@ -1,5 +1,6 @@
 package gavel.node.keys;
 
+import gavel.protocol.file.Vault;
 import gavel.core.host.Peer;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.dkg.Outcome;
@@ -185,7 +186,7 @@ public final class KeyCeremony {
             if (ceremony.outbox().size() > said || overdue) {
                 // Saying something and then forgetting it would look like saying two things.
                 if (unsaved) {
-                    DurableFiles.writeSecret(snapshotFile, SNAPSHOT.encode(new Saved(ceremony.snapshot())));
+                    Vault.replace(SNAPSHOT, snapshotFile, new Saved(ceremony.snapshot()));
                     unsaved = false;
                 }
                 said = ceremony.outbox().size();
@@ -213,7 +214,7 @@ public final class KeyCeremony {
 
     private Ceremony startOrResume() {
         if (Presence.exists(snapshotFile)) {
-            return Ceremony.resume(SNAPSHOT.read(snapshotFile).snapshot(), keys.signingKey());
+            return Ceremony.resume(Vault.read(SNAPSHOT, snapshotFile).snapshot(), keys.signingKey());
         }
         var identities = roster.members().stream().map(Roster.Member::identity).toList();
         return Ceremony.start(

@@ -1,5 +1,6 @@
 package gavel.node.keys;
 
+import gavel.protocol.file.Vault;
 import gavel.crypto.dkg.Transcript;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
@@ -58,7 +59,7 @@ public final class KeyFolder {
     }
 
     static KeyFolder create(Path path, Identity identity) {
-        IDENTITY.write(path.resolve(IDENTITY_FILE), identity);
+        Vault.write(IDENTITY, path.resolve(IDENTITY_FILE), identity);
         return new KeyFolder(path, identity);
     }
 
@@ -67,7 +68,7 @@ public final class KeyFolder {
     }
 
     public static KeyFolder open(Path path) {
-        return new KeyFolder(path, IDENTITY.read(path.resolve(IDENTITY_FILE)));
+        return new KeyFolder(path, Vault.read(IDENTITY, path.resolve(IDENTITY_FILE)));
     }
 
     public Path path() {
@@ -111,7 +112,7 @@ public final class KeyFolder {
             throw new IllegalArgumentException(
                     file + " does not exist: join the ceremony, or restore the keys from a backup");
         }
-        KeyShare share = SHARE.read(file).share();
+        KeyShare share = Vault.read(SHARE, file).share();
         requireOwn(file, share, cluster);
         return share;
     }
@@ -135,7 +136,7 @@ public final class KeyFolder {
     void add(Share share) {
         Path file = shareFile(share.cluster().cluster());
         if (!Presence.exists(file)) {
-            SHARE.write(file, share);
+            Vault.write(SHARE, file, share);
         }
     }
 
@@ -156,7 +157,7 @@ public final class KeyFolder {
         Path share = shareFile(epoch, cluster);
         return Presence.exists(acceptanceMark(cluster))
                 || (Presence.exists(share)
-                        && SHARE.read(share).cluster().cluster().id().equals(cluster));
+                        && Vault.read(SHARE, share).cluster().cluster().id().equals(cluster));
     }
 
     public void accept(Digest successor) {
@@ -168,7 +169,7 @@ public final class KeyFolder {
     }
 
     private Share readOwn(Path file) {
-        Share share = SHARE.read(file);
+        Share share = Vault.read(SHARE, file);
         requireOwn(file, share.share(), share.cluster().cluster());
         return share;
     }

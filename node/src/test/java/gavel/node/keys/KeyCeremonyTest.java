@@ -154,7 +154,7 @@ class KeyCeremonyTest {
                     Json.mapper().readTree(keyFile(local.config(2), field[0]).toFile());
             ((ObjectNode) own.get(field[1])).set(field[2], other.get(field[1]).get(field[2]));
             Files.writeString(file, own.toString());
-            assertThatThrownBy(() -> KeyBackup.of(KeyFolder.open(keys), "a long passphrase".toCharArray()))
+            assertThatThrownBy(() -> KeyBackup.of(KeyFolder.open(keys), "a long passphrase"))
                     .hasMessageStartingWith(file + " is ");
         }
     }

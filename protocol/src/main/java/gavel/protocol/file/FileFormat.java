@@ -1,5 +1,6 @@
 package gavel.protocol.file;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.wire.MalformedException;
@@ -79,21 +80,30 @@ public record FileFormat<T>(
 
     /** Throws if writing a {@code kind} there would destroy one of Gavel's files of another kind, such as a key. */
     public static void checkReplaceable(Path file, String kind) {
+        kind(file).filter(found -> !found.equals(kind)).ifPresent(found -> {
+            throw new IllegalArgumentException(
+                    "%s is a %s%s file, which a %s must not replace".formatted(file, PREFIX, found, kind));
+        });
+    }
+
+    /** The name of its format, if it is an ordinary file that begins as Gavel's do. */
+    static Optional<String> kind(Path file) {
         if (!Presence.isFile(file)) {
-            return;
+            return Optional.empty();
         }
         try (InputStream in = Files.newInputStream(file)) {
-            Matcher head = HEAD.matcher(new String(in.readNBytes(HEAD_BYTES), StandardCharsets.UTF_8));
-            if (head.find() && !head.group(1).equals(kind)) {
-                throw new IllegalArgumentException(
-                        "%s is a %s%s file, which a %s must not replace".formatted(file, PREFIX, head.group(1), kind));
-            }
+            return kind(in.readNBytes(HEAD_BYTES));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private byte[] content(Path file) {
+    static Optional<String> kind(byte[] content) {
+        Matcher head = HEAD.matcher(new String(content, 0, Math.min(content.length, HEAD_BYTES), StandardCharsets.UTF_8));
+        return head.find() ? Optional.of(head.group(1)) : Optional.empty();
+    }
+
+    byte[] content(Path file) {
         if (Presence.isFolder(file)) {
             throw new IllegalArgumentException(file + " is a folder, not a " + PREFIX + name + " file");
         }

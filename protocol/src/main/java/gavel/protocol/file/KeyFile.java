@@ -19,13 +19,13 @@ public record KeyFile(VerifyingKey publicKey, byte[] seed) {
     }
 
     public static SigningKey read(Path file) {
-        return FORMAT.read(file).key();
+        return Vault.read(FORMAT, file).key();
     }
 
     /** Fails if the file exists. */
     public static void write(Path file, SigningKey key) {
         Drafts.removeAbandoned(DurableFiles.parent(file));
-        FORMAT.write(file, of(key));
+        Vault.write(FORMAT, file, of(key));
     }
 
     public SigningKey key() {

@@ -1,4 +1,4 @@
-package gavel.sheet;
+package gavel.protocol.file;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

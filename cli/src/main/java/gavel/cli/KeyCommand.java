@@ -1,0 +1,96 @@
+package gavel.cli;
+
+import gavel.protocol.file.Drafts;
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
+import gavel.protocol.file.Vault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "key",
+        description = "Encrypt the key files of a trader, the exchange or a validator.",
+        footerHeading = "%nExample:%n",
+        footer = "  gavel key encrypt exchange.key",
+        subcommands = {KeyCommand.Encrypt.class, KeyCommand.Decrypt.class})
+final class KeyCommand {
+    abstract static class Rewrite extends Action {
+        record Rewritten(List<Path> files, boolean encrypted) {}
+
+        @Parameters(
+                paramLabel = "PATH",
+                arity = "1..*",
+                description = "A key file, an account's folder or a validator's key folder.")
+        private List<Path> paths = List.of();
+
+        abstract Optional<String> passphrase();
+
+        @Override
+        protected Exit run() throws IOException {
+            // All are opened first, so that one wrong path or passphrase changes nothing.
+            Map<Path, byte[]> contents = new LinkedHashMap<>();
+            for (Path path : paths) {
+                keyFiles(path).forEach(file -> contents.put(file, Vault.open(file)));
+            }
+            Optional<String> passphrase = passphrase();
+            for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+                // A draft that a crash has left may be a plain key.
+                Drafts.removeAbandoned(DurableFiles.parent(file.getKey()));
+                Vault.rewrite(file.getKey(), file.getValue(), passphrase);
+            }
+            print(
+                    new Rewritten(List.copyOf(contents.keySet()), passphrase.isPresent()),
+                    out -> contents.keySet()
+                            .forEach(file -> out.println((passphrase.isPresent() ? "Encrypted " : "Decrypted ") + file)));
+            return Exit.OK;
+        }
+
+        private static List<Path> keyFiles(Path path) throws IOException {
+            if (!Presence.exists(path)) {
+                throw new NoSuchFileException(path.toString());
+            }
+            try (Stream<Path> files = Presence.isFolder(path) ? Files.list(path) : Stream.of(path)) {
+                List<Path> keys = files.filter(Vault::holdsKeys).sorted().toList();
+                if (keys.isEmpty()) {
+                    throw new IllegalArgumentException(path + " is neither a key file nor a folder with one");
+                }
+                return keys;
+            }
+        }
+    }
+
+    @Command(
+            name = "encrypt",
+            description = {
+                "Encrypt key files in place under a passphrase, or change their passphrase. Nobody can recover a lost one.",
+                "Commands then ask for it, or read the file that GAVEL_PASSPHRASE_FILE names."
+            },
+            footer = "  gavel key encrypt /etc/gavel/keys")
+    static final class Encrypt extends Rewrite {
+        @Mixin
+        private PassphraseOption passphrase = new PassphraseOption();
+
+        @Override
+        Optional<String> passphrase() {
+            return Optional.of(passphrase.readNew());
+        }
+    }
+
+    @Command(name = "decrypt", description = "Make key files plain again.", footer = "  gavel key decrypt exchange.key")
+    static final class Decrypt extends Rewrite {
+        @Override
+        Optional<String> passphrase() {
+            return Optional.empty();
+        }
+    }
+}
