@@ -51,7 +51,8 @@ final class KeyCommand {
             print(
                     new Rewritten(List.copyOf(contents.keySet()), passphrase.isPresent()),
                     out -> contents.keySet()
-                            .forEach(file -> out.println((passphrase.isPresent() ? "Encrypted " : "Decrypted ") + file)));
+                            .forEach(file ->
+                                    out.println((passphrase.isPresent() ? "Encrypted " : "Decrypted ") + file)));
             return Exit.OK;
         }
 

@@ -28,6 +28,7 @@ public final class PassphraseOption {
 
     private static String ask(String prompt) {
         return Passphrases.ask(prompt)
-                .orElseThrow(() -> new IllegalArgumentException("there is no terminal to ask at; give --passphrase-file"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("there is no terminal to ask at; give --passphrase-file"));
     }
 }

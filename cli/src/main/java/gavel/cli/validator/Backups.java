@@ -1,21 +1,17 @@
 package gavel.cli.validator;
 
-import gavel.cli.PassphraseOption;
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.cli.PassphraseOption;
 import gavel.node.keys.KeyBackup;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.Drafts;
 import gavel.protocol.file.DurableFiles;
 import gavel.wire.Digest;
-import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -58,7 +58,8 @@ class EncryptedKeysTest {
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,50\n");
         Stream.of("enrol @anna.csv", "credit @money.csv --reference first", "list @lots.csv --name daily --close +1h")
                 .forEach(order -> admin.ok("exchange " + order + " --key @exchange.key" + CLUSTER));
-        assertThat(admin.ok("bid place north 20 --account @anna --auction daily" + CLUSTER)).contains("acknowledged");
+        assertThat(admin.ok("bid place north 20 --account @anna --auction daily" + CLUSTER))
+                .contains("acknowledged");
         admin.ok("account new-key --account @anna");
         admin.ok("validator backup @1/a/validator-0.json --out @backup --passphrase-file @other");
         admin.ok("validator restore @backup --keys @restored --passphrase-file @other");
@@ -66,7 +67,10 @@ class EncryptedKeysTest {
         try (Stream<Path> files = Files.walk(folder)) {
             assertThat(files.filter(file -> file.toString().matches(".*/(identity|share-.*|key-.*)\\.json|.*\\.key")))
                     .hasSize(9)
-                    .allSatisfy(file -> assertThat(file).content().contains("\"gavel-encrypted\"").doesNotContain("seed"));
+                    .allSatisfy(file -> assertThat(file)
+                            .content()
+                            .contains("\"gavel-encrypted\"")
+                            .doesNotContain("seed"));
         }
         give("other");
         admin.refused("validator run @1/a/validator-0.json", 2, "the passphrase is wrong");

@@ -1,7 +1,7 @@
 package gavel.node.keys;
 
-import gavel.protocol.file.Encrypted;
 import gavel.protocol.file.Drafts;
+import gavel.protocol.file.Encrypted;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Json;
 import java.nio.file.Path;
@@ -41,7 +41,8 @@ public record KeyBackup(byte[] salt, byte[] sealed) {
     /** Releases up to 4.0.0 took a file's byte order mark for the start of its passphrase. */
     private byte[] unseal(String passphrase) {
         Encrypted encrypted = new Encrypted(salt, sealed);
-        return encrypted.open(passphrase)
+        return encrypted
+                .open(passphrase)
                 .or(() -> encrypted.open("\uFEFF" + passphrase))
                 .orElseThrow(() -> new IllegalArgumentException("the passphrase is wrong, or the backup is damaged"));
     }

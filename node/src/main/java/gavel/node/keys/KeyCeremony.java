@@ -1,6 +1,5 @@
 package gavel.node.keys;
 
-import gavel.protocol.file.Vault;
 import gavel.core.host.Peer;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.dkg.Outcome;
@@ -15,9 +14,9 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Drafts;
-import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
+import gavel.protocol.file.Vault;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Tag;

@@ -1,6 +1,5 @@
 package gavel.node.keys;
 
-import gavel.protocol.file.Vault;
 import gavel.crypto.dkg.Transcript;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
@@ -12,6 +11,7 @@ import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.KeyFile;
 import gavel.protocol.file.Presence;
+import gavel.protocol.file.Vault;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;

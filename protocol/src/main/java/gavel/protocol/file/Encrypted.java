@@ -24,7 +24,8 @@ public record Encrypted(byte[] salt, byte[] sealed) {
         }
         byte[] salt = new byte[SALT_BYTES];
         new SecureRandom().nextBytes(salt);
-        return new Encrypted(salt, crypt(Cipher.ENCRYPT_MODE, passphrase, salt, content).orElseThrow());
+        return new Encrypted(
+                salt, crypt(Cipher.ENCRYPT_MODE, passphrase, salt, content).orElseThrow());
     }
 
     /** Empty if the passphrase is wrong, or the bytes were changed. */

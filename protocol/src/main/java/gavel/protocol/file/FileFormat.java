@@ -1,6 +1,5 @@
 package gavel.protocol.file;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.wire.MalformedException;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -99,7 +99,8 @@ public record FileFormat<T>(
     }
 
     static Optional<String> kind(byte[] content) {
-        Matcher head = HEAD.matcher(new String(content, 0, Math.min(content.length, HEAD_BYTES), StandardCharsets.UTF_8));
+        Matcher head =
+                HEAD.matcher(new String(content, 0, Math.min(content.length, HEAD_BYTES), StandardCharsets.UTF_8));
         return head.find() ? Optional.of(head.group(1)) : Optional.empty();
     }
 

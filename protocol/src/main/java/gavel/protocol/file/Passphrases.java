@@ -32,7 +32,10 @@ public final class Passphrases {
     /** Its first line. */
     public static String in(Path file) {
         try {
-            return SavedText.decode(Files.readAllBytes(file)).lines().findFirst().orElse("");
+            return SavedText.decode(Files.readAllBytes(file))
+                    .lines()
+                    .findFirst()
+                    .orElse("");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -44,6 +47,7 @@ public final class Passphrases {
         Console console = System.console();
         return console == null
                 ? Optional.empty()
-                : Optional.of(new String(Objects.requireNonNullElse(console.readPassword("%s: ", prompt), new char[0])));
+                : Optional.of(
+                        new String(Objects.requireNonNullElse(console.readPassword("%s: ", prompt), new char[0])));
     }
 }

@@ -60,7 +60,9 @@ public final class Vault {
     }
 
     private static byte[] stored(byte[] content, Optional<String> passphrase) {
-        return passphrase.map(words -> Encrypted.FORMAT.encode(Encrypted.of(content, words))).orElse(content);
+        return passphrase
+                .map(words -> Encrypted.FORMAT.encode(Encrypted.of(content, words)))
+                .orElse(content);
     }
 
     private static synchronized Optional<String> passphrase() {
