@@ -83,6 +83,24 @@ class RollLiarsTest {
     }
 
     @Test
+    void slowHandshakesCostFurtherDialsButNoFurtherQuestion() throws Exception {
+        servers.script = asked -> {
+            asked.notice();
+            asked.reply(extract(question(asked), 0, TRUE, now(0)));
+        };
+        servers.setAccepting(false);
+        CompletableFuture<Optional<Schedule>> schedule = client.rolls().schedule();
+        while (client.links(0).connections() <= LIARS) {
+            Thread.sleep(10);
+        }
+        servers.setAccepting(true);
+
+        assertThat(schedule.join()).contains(TRUE);
+        Thread.sleep(200);
+        assertThat(servers.heard).hasSize(1);
+    }
+
+    @Test
     void anExtractForAnotherQuestionOrWithTooFewVotesIsPassedOver() {
         servers.script = asked -> asked.reply(
                 switch (asked.turn()) {

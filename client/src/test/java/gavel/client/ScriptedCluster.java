@@ -186,6 +186,14 @@ public final class ScriptedCluster implements AutoCloseable {
         return new Commit(0, header, certify(Phase.COMMIT.statement(0, header), votes));
     }
 
+    /** While it accepts none, connections wait in the kernel, as they do at a paused or swamped process. */
+    void setAccepting(boolean accepts) {
+        servers.stream()
+                .flatMap(ChannelGroup::stream)
+                .filter(channel -> channel.parent() == null)
+                .forEach(listener -> listener.config().setAutoRead(accepts));
+    }
+
     void stop(int validator) {
         servers.get(validator - 1).close().awaitUninterruptibly();
     }

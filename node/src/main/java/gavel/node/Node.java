@@ -103,7 +103,8 @@ public final class Node implements AutoCloseable {
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
             core.thrift().exceptWhile(() -> monitor.closesWithin(Thrift.ENDS_BEFORE_A_CLOSE));
-            server.budget().follow(new CoresForReads(workers, monitor::work));
+            CoresForReads forReads = new CoresForReads(workers, monitor::work);
+            server.budget().follow(forReads, forReads.leastBeforeBids());
             this.api = new Api(validator, core::arrive, server.budget(), metrics.bids(), requests);
             closers.push(api::close);
             core.execute(validator::start);

@@ -178,8 +178,8 @@ public final class Link {
         stirred = true;
     }
 
-    /** Completes once the dialling has ended, either way. */
-    CompletableFuture<?> tried() {
+    /** Completes once the dialling has ended, either way, on the loop. */
+    public CompletableFuture<?> tried() {
         return dialling.handleAsync((_, _) -> this, links.loop());
     }
 

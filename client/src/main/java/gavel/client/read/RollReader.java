@@ -6,6 +6,7 @@ import gavel.client.clock.ClockReading.Sample;
 import gavel.client.clock.Moment;
 import gavel.client.net.Call;
 import gavel.client.net.Identity;
+import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
 import gavel.client.policy.Timer;
@@ -23,8 +24,11 @@ import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,14 +37,20 @@ import java.util.concurrent.CompletableFuture;
  * explain a refusal or an outage. Thread-safe.
  */
 public final class RollReader {
-    /** A handshake, and a roll call or the notice that one is under way. */
-    private static final Duration PATIENCE = Duration.ofMillis(300);
+    /** A handshake's two round trips. It asks only the first that opens, so a further dial adds nothing to the roll calls. */
+    private static final Duration DIAL_PATIENCE = Duration.ofMillis(150);
 
-    /** So many are asked at that pace while none gives a sign of life. With a third of them gone, they are seldom all gone. */
-    private static final int ASKED_SOON = 4;
+    /** A roll call, or the notice that one is under way. */
+    private static final Duration PATIENCE = Duration.ofMillis(250);
 
-    /** If the cluster or the line is slow, more questions would only slow it further. A liar gains as long by seeming busy. */
-    private static final Duration BUSY_PATIENCE = Duration.ofMillis(1_500);
+    /** So many are tried at that pace while none gives a sign of life. With a third of them gone, they are seldom all gone. */
+    private static final int TRIED_SOON = 4;
+
+    /**
+     * Once one has said that it is at work. If the cluster or the line is slow, more questions would only slow it further, so this
+     * doubles twice. A liar gains as long by seeming busy.
+     */
+    private static final Duration BUSY_PATIENCE = Duration.ofMillis(600);
 
     /** When it gives up, once some validator has said that it cannot make a roll. */
     private static final Duration LONGEST_IN_AN_OUTAGE = Duration.ofSeconds(3);
@@ -135,8 +145,15 @@ public final class RollReader {
         private final CompletableFuture<Optional<Answer>> result = new CompletableFuture<>();
         private final long beganNs = System.nanoTime();
         private List<Integer> order = List.of();
-        private int asked;
+        private final List<Integer> asked = new ArrayList<>();
+
+        /** Those whose dialling has ended, either way, and that have not been asked. */
+        private final Queue<Link> ready = new ArrayDeque<>();
+
+        private int dialled;
+        private int wanted;
         private int ended;
+        private int slowWaits;
 
         /** Those that are in no position to make a roll, or lie. A busy one is not among them. */
         private int failed;
@@ -164,6 +181,11 @@ public final class RollReader {
 
         /** Asks one more, or as many more as have failed. */
         private void widen() {
+            wanted = Math.min(wanted + Math.max(1, failed), order.size());
+            dialUpTo(wanted);
+        }
+
+        private void dialUpTo(int count) {
             timer.cancel();
             long triedNs = System.nanoTime() - beganNs;
             if (result.isDone()) {
@@ -175,10 +197,29 @@ public final class RollReader {
                 result.complete(Optional.empty());
                 return;
             }
-            for (int wanted = Math.min(asked + Math.max(1, failed), order.size()); asked < wanted; asked++) {
-                ask(order.get(asked));
+            for (; dialled < Math.min(count, order.size()); dialled++) {
+                Link link = links.to(order.get(dialled));
+                var _ = link.tried().thenRun(() -> {
+                    ready.add(link);
+                    if (asked.size() < wanted && !result.isDone()) {
+                        askTheReady();
+                    }
+                });
             }
-            timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessSlow);
+            askTheReady();
+        }
+
+        private void askTheReady() {
+            while (asked.size() < wanted && !ready.isEmpty()) {
+                ask(ready.remove());
+            }
+            timer.cancel();
+            if (asked.size() == wanted) {
+                timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessSlow);
+            } else {
+                int doublings = links.routes().isSlow() ? 3 : Math.clamp(dialled - TRIED_SOON + 1L, 0, 3);
+                timer = links.loop().after(DIAL_PATIENCE.toNanos() << doublings, () -> dialUpTo(dialled + 1));
+            }
         }
 
         private Duration longest() {
@@ -189,23 +230,26 @@ public final class RollReader {
         }
 
         private void widenUnlessSlow() {
-            boolean isArriving = links.isReceivingFromAny(order.subList(0, asked));
+            boolean isArriving = links.isReceivingFromAny(asked);
             if (isArriving
                     && holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
                             .isPresent()) {
                 timer = links.loop().after(LONGEST.toNanos(), this::widen);
-            } else if (isSlow || links.routes().isSlow() || isArriving || asked >= ASKED_SOON) {
-                timer = links.loop().after(BUSY_PATIENCE.minus(PATIENCE).toNanos(), this::widen);
+            } else if (isSlow || links.routes().isSlow() || isArriving || asked.size() >= TRIED_SOON) {
+                long waitNs = BUSY_PATIENCE.toNanos() << Math.min(slowWaits++, 2);
+                timer = links.loop().after(waitNs - PATIENCE.toNanos(), this::widen);
             } else {
                 widen();
             }
         }
 
-        private void ask(int validator) {
+        private void ask(Link link) {
+            int validator = link.validator();
+            asked.add(validator);
             Moment began = Moment.now();
             RollQuestion question = question(validator, holder);
-            CompletableFuture<Reply> answer = links.to(validator)
-                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), _ -> isSlow = true);
+            CompletableFuture<Reply> answer =
+                    link.call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), _ -> isSlow = true);
             var _ = answer.thenComposeAsync(reply -> {
                         long answeredNs = System.nanoTime();
                         return verify(shard, question, reply).thenAccept(extract -> {
@@ -224,7 +268,7 @@ public final class RollReader {
                     && !answer.resultNow().withoutQuorum();
             isSlow |= isBusy;
             failed += isBusy ? 0 : 1;
-            if ((++ended == asked && !isBusy) || result.isDone()) {
+            if ((++ended == wanted && !isBusy) || result.isDone()) {
                 widen();
             }
         }

@@ -24,7 +24,8 @@ import java.util.function.Supplier;
 
 /**
  * Works out rolls on a worker, one job at a time. Each job first chains the batches that have been certified since the last, so
- * a process that nobody asks does nothing.
+ * a process that nobody asks does nothing. A cold command's bid waits for a roll, so the jobs do not queue behind the checks of
+ * batches, or behind an opening.
  */
 final class Clerk {
     /** The most entries that one job chains, so that a first call in a long day does not keep a worker from the bids. */
@@ -113,7 +114,7 @@ final class Clerk {
         working = true;
         self.host()
                 .work(
-                        Host.Priority.NORMAL,
+                        Host.Priority.URGENT,
                         () -> {
                             news.forEach(Runnable::run);
                             return tasks.stream().map(Task::run).toList();

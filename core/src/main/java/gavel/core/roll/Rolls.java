@@ -32,7 +32,7 @@ public final class Rolls {
     /** So that a few accounts cannot fill the calls. */
     static final int MOST_FOR_A_KEY = 16;
 
-    /** Calls are so many times further apart while receipts are slow. */
+    /** Pushes are so many times further apart while receipts are slow. */
     private static final int STRAINED = 2;
 
     /** Whom a call is for. Watchers are often bidding, and would cost those who wait a second round. */
@@ -144,7 +144,7 @@ public final class Rolls {
 
     private void call(Gathering gathering) {
         Kind kind = gathering.kind;
-        long periodNs = kind.periodNs * (self.strain().isHigh() ? STRAINED : 1);
+        long periodNs = kind.periodNs * (kind == Kind.PUSH && self.strain().isHigh() ? STRAINED : 1);
         long nowNs = self.host().monotonicNs();
         gathering.nextNs = nowNs + Math.max(gathering.nextNs - nowNs, -BURST * kind.periodNs) + periodNs;
 

@@ -57,7 +57,7 @@ final class Backend implements AutoCloseable {
         this.slow = readers("api-slow-", 2, NICENESS);
         this.bulk = readers("api-bulk-", 2, NICENESS);
         this.strangersBulk = readers("api-strangers-", 2, NICENESS);
-        this.signatures = readers("api-signatures-", 1, 0);
+        this.signatures = beforeBids("api-signatures-");
         this.loads = new Loads(this, readers("api-loads-", 1, 0), readers("api-past-", 1, NICENESS));
     }
 
@@ -227,6 +227,11 @@ final class Backend implements AutoCloseable {
     /** Threads of their own, within the budget. */
     FairQueue readers(String name, int threads, int niceness) {
         return new FairQueue(budget.pace(pool(name, threads, niceness)), threads, TURN, HttpsServer.MOST_WAITING_READS);
+    }
+
+    /** A thread of its own for a step that a new client's bid waits for. */
+    FairQueue beforeBids(String name) {
+        return new FairQueue(budget.paceBeforeBids(pool(name, 1, 0)), 1, TURN, HttpsServer.MOST_WAITING_READS);
     }
 
     private Executor pool(String name, int threads, int niceness) {

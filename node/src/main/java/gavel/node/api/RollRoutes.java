@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.roll.Rolls;
 import gavel.node.port.FairQueue;
+import gavel.node.port.HttpsServer;
 import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Asker;
 import gavel.protocol.roll.Extract;
@@ -24,11 +25,16 @@ final class RollRoutes {
     private final Bodies bodies = new Bodies(MOST_BYTES, "a question has at most " + MOST_BYTES + " bytes", 8 << 20);
     private final FairQueue extracts;
     private final FairQueue books;
+
+    /** It needs no budget, since each question has had its turn for the signature, and takes only a place in a call here. */
+    private final FairQueue core;
+
     private final Watchers watchers;
 
     RollRoutes(Backend backend) {
         this.backend = backend;
-        this.extracts = backend.readers("api-extracts-", 1, 0);
+        this.extracts = backend.beforeBids("api-extracts-");
+        this.core = backend.queueForCore(Backend.TURN, HttpsServer.MOST_WAITING_READS);
         this.books = backend.readers("api-books-", 1, 0);
         this.watchers = new Watchers(backend);
     }
@@ -82,7 +88,7 @@ final class RollRoutes {
                         });
                     };
                     request.on(
-                            backend.core(),
+                            core,
                             () -> Backend.change(
                                     () -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));
                 }));

@@ -11,10 +11,7 @@ import java.util.function.Supplier;
  * and garbage cost time at full priority, and a niced thread on full cores gets next to nothing. For one thread.
  */
 public final class CoresForReads implements DoubleUnaryOperator {
-    /**
-     * They always have this part of the cores, because a new command's bid needs its handshake and its read. Their packets
-     * can cost as much again.
-     */
+    /** They always have this part of the cores. Their packets can cost as much again. */
     private static final double FLOOR = 1.0 / 16;
 
     /** They leave this part idle, which is more than {@link SpareCores} does, so that the two do not compete for it. */
@@ -44,6 +41,11 @@ public final class CoresForReads implements DoubleUnaryOperator {
         this.cores = workers.count();
         this.backgroundNs = workers::backgroundNs;
         this.work = work;
+    }
+
+    /** What is always there for a new command's handshake and roll, without which it cannot bid. A standard day's peak needs half. */
+    public double leastBeforeBids() {
+        return 2 * FLOOR * cores;
     }
 
     @Override

@@ -97,10 +97,13 @@ final class ConnectionAcceptor implements AutoCloseable {
 
     /** A queue whose turns go to {@code runner} within the budget, and only after the loop has next looked at its sockets. */
     FairQueue turnsOn(EventLoop loop, Executor runner, long mostTasks) {
-        Executor later = turn -> {
+        return new FairQueue(budget.pace(later(loop, runner)), 1, TURN, mostTasks);
+    }
+
+    private static Executor later(EventLoop loop, Executor runner) {
+        return turn -> {
             var _ = loop.schedule(() -> runner.execute(turn), 0, TimeUnit.NANOSECONDS);
         };
-        return new FairQueue(budget.pace(later), 1, TURN, mostTasks);
     }
 
     /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
@@ -160,8 +163,10 @@ final class ConnectionAcceptor implements AutoCloseable {
     }
 
     private StrangerGate.Turns strangersTurns(EventLoop loop) {
-        Supplier<FairQueue> queue = () -> turnsOn(loop, Runnable::run, Integer.MAX_VALUE);
-        return new StrangerGate.Turns(queue.get().newestFirst(), queue.get(), queue.get());
+        Supplier<FairQueue> first =
+                () -> new FairQueue(budget.paceBeforeBids(later(loop, Runnable::run)), 1, TURN, Integer.MAX_VALUE);
+        return new StrangerGate.Turns(
+                first.get().newestFirst(), first.get(), turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
     }
 
     private void enter(Caller caller) {

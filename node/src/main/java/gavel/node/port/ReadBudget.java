@@ -16,7 +16,7 @@ import java.util.function.DoubleUnaryOperator;
 /**
  * The processor time for all that clients ask besides bids: handshakes, reads and pushes. Each kind of such work has a
  * <i>share</i>. One that wants less than an equal part of the budget never waits, and the others divide the rest, so a flood
- * of one kind delays only that kind. Safe for any thread.
+ * of one kind delays only that kind. What a new client's bid has to wait for is served first. Safe for any thread.
  */
 public final class ReadBudget implements AutoCloseable {
     /** The kernel counts idle time in steps of 10 ms. */
@@ -45,10 +45,11 @@ public final class ReadBudget implements AutoCloseable {
     }
 
     private final Clock clock;
-    private final List<Share> shares = new ArrayList<>();
+    private final Tier beforeBids = new Tier();
+    private final Tier others = new Tier();
+    private volatile double leastBeforeBids;
     private volatile DoubleUnaryOperator coresAfter = _ -> Double.POSITIVE_INFINITY;
     private double cores = Double.POSITIVE_INFINITY;
-    private double coresPerShare = Double.POSITIVE_INFINITY;
     private long dividedNs;
     private boolean dividing;
 
@@ -61,8 +62,13 @@ public final class ReadBudget implements AutoCloseable {
         this.dividedNs = clock.nowNs();
     }
 
-    /** Sets the budget. {@code coresAfter} is told the cores that reads have lately used, and gives what they may use next. */
-    public void follow(DoubleUnaryOperator coresAfter) {
+    /**
+     * Sets the budget. {@code coresAfter} is told the cores that reads have lately used, and gives what they may use next.
+     *
+     * @param leastBeforeBids the cores that the work which bids wait for may use, however small the budget
+     */
+    public void follow(DoubleUnaryOperator coresAfter, double leastBeforeBids) {
+        this.leastBeforeBids = leastBeforeBids;
         this.coresAfter = coresAfter;
     }
 
@@ -71,9 +77,12 @@ public final class ReadBudget implements AutoCloseable {
      * thread is blocked meanwhile. Give it a few short tasks at a time, as a {@link FairQueue} does.
      */
     public synchronized Executor pace(Executor threads) {
-        Share share = new Share(threads);
-        shares.add(share);
-        return share;
+        return others.add(threads);
+    }
+
+    /** The same for a step that a new client's bid waits for. Other reads give way to it, down to half of their budget. */
+    public synchronized Executor paceBeforeBids(Executor threads) {
+        return beforeBids.add(threads);
     }
 
     /** The budget when there last were reads, which may be infinite. */
@@ -94,29 +103,50 @@ public final class ReadBudget implements AutoCloseable {
     }
 
     private synchronized double coresUsed() {
-        return shares.stream().mapToDouble(share -> share.spentNs).sum() / (clock.nowNs() - dividedNs);
+        return beforeBids.coresUsed() + others.coresUsed();
     }
 
     private synchronized void divide(double budget) {
         long nowNs = clock.nowNs();
-        double left = budget;
-        int hungry = 0;
-        int active = 0;
-        for (Share share : shares) {
-            share.earn(nowNs);
-            left -= share.hungry ? 0 : (double) share.spentNs / (nowNs - dividedNs);
-            hungry += share.hungry ? 1 : 0;
-            active += share.hungry || share.spentNs > 0 ? 1 : 0;
-            share.spentNs = 0;
-            share.hungry = !share.waiting.isEmpty();
-        }
+        others.divide(Math.max(budget - beforeBids.coresUsed(), budget / 2), nowNs);
+        beforeBids.divide(Math.max(budget, leastBeforeBids), nowNs);
         cores = budget;
-        coresPerShare = Math.max(left / Math.max(1, hungry), budget / Math.max(1, active));
         dividedNs = nowNs;
         dividing = false;
     }
 
+    /** Shares with equal claims. */
+    private final class Tier {
+        private final List<Share> shares = new ArrayList<>();
+        private double coresPerShare = Double.POSITIVE_INFINITY;
+
+        Share add(Executor threads) {
+            shares.add(new Share(this, threads));
+            return shares.getLast();
+        }
+
+        double coresUsed() {
+            return shares.stream().mapToDouble(share -> share.spentNs).sum() / (clock.nowNs() - dividedNs);
+        }
+
+        void divide(double budget, long nowNs) {
+            double left = budget;
+            int hungry = 0;
+            int active = 0;
+            for (Share share : shares) {
+                share.earn(nowNs);
+                left -= share.hungry ? 0 : (double) share.spentNs / (nowNs - dividedNs);
+                hungry += share.hungry ? 1 : 0;
+                active += share.hungry || share.spentNs > 0 ? 1 : 0;
+                share.spentNs = 0;
+                share.hungry = !share.waiting.isEmpty();
+            }
+            coresPerShare = Math.max(left / Math.max(1, hungry), budget / Math.max(1, active));
+        }
+    }
+
     private final class Share implements Executor {
+        private final Tier tier;
         private final Executor threads;
         private final Queue<Runnable> waiting = new ArrayDeque<>();
         private double creditNs = (double) MOST_SAVED_NS;
@@ -127,7 +157,8 @@ public final class ReadBudget implements AutoCloseable {
 
         private boolean hungry;
 
-        Share(Executor threads) {
+        Share(Tier tier, Executor threads) {
+            this.tier = tier;
             this.threads = threads;
         }
 
@@ -155,7 +186,8 @@ public final class ReadBudget implements AutoCloseable {
                 }
                 if (waiting.isEmpty()) {
                     clock.after(
-                            Math.clamp((long) (-creditNs / coresPerShare), SHORTEST_REST_NS, PERIOD_NS), this::wake);
+                            Math.clamp((long) (-creditNs / tier.coresPerShare), SHORTEST_REST_NS, PERIOD_NS),
+                            this::wake);
                 }
                 hungry = true;
                 return waiting.add(task);
@@ -180,7 +212,8 @@ public final class ReadBudget implements AutoCloseable {
 
         private void earn(long nowNs) {
             if (nowNs != earnedAtNs) {
-                creditNs = Math.min(creditNs + coresPerShare * (double) (nowNs - earnedAtNs), (double) MOST_SAVED_NS);
+                creditNs =
+                        Math.min(creditNs + tier.coresPerShare * (double) (nowNs - earnedAtNs), (double) MOST_SAVED_NS);
                 earnedAtNs = nowNs;
             }
         }

@@ -48,12 +48,17 @@ class ReadBudgetTest {
 
     /** Asks for a task again once the last has ended, and a pause after it. */
     private final class Kind {
-        final Executor share = budget.pace(Runnable::run);
+        final Executor share;
         final List<Long> waitsNs = new ArrayList<>();
         final long taskNs;
         final long pauseNs;
 
         Kind(long taskNs, long pauseNs) {
+            this(budget.pace(Runnable::run), taskNs, pauseNs);
+        }
+
+        Kind(Executor share, long taskNs, long pauseNs) {
+            this.share = share;
             this.taskNs = taskNs;
             this.pauseNs = pauseNs;
             ask();
@@ -74,10 +79,12 @@ class ReadBudgetTest {
     }
 
     ReadBudgetTest() {
-        budget.follow(used -> {
-            toldUsed = used;
-            return cores;
-        });
+        budget.follow(
+                used -> {
+                    toldUsed = used;
+                    return cores;
+                },
+                0.5);
     }
 
     @Test
@@ -108,6 +115,29 @@ class ReadBudgetTest {
 
         assertThat(handshakes.waitsNs).hasSize(500).containsOnly(0L);
         assertThat(one.coresInTenSeconds() + other.coresInTenSeconds()).isCloseTo(0.4, within(0.03));
+    }
+
+    @Test
+    void whatBidsWaitForIsNotHeldToAnEqualPartOfASmallBudget() {
+        cores = 0.25;
+        Kind handshakes = new Kind(budget.paceBeforeBids(Runnable::run), MS, 3 * MS);
+        Kind one = new Kind(MS, 0);
+        Kind other = new Kind(MS, 0);
+        runTenSeconds(handshakes, one, other);
+
+        assertThat(handshakes.waitsNs).hasSize(2_500).containsOnly(0L);
+        assertThat(one.coresInTenSeconds() + other.coresInTenSeconds()).isCloseTo(0.125, within(0.02));
+    }
+
+    @Test
+    void aFloodOfHandshakesIsBoundedTooAndStopsNoRead() {
+        cores = 0.25;
+        Kind handshakes = new Kind(budget.paceBeforeBids(Runnable::run), MS, 0);
+        Kind reads = new Kind(MS, 0);
+        runTenSeconds(handshakes, reads);
+
+        assertThat(handshakes.coresInTenSeconds()).isCloseTo(0.5, within(0.02));
+        assertThat(reads.coresInTenSeconds()).isCloseTo(0.125, within(0.02));
     }
 
     @Test

@@ -33,6 +33,7 @@ public final class Doubts {
                 .filter(row -> !named.contains(row.slot()))
                 .sorted(Comparator.comparing(RevealedRow::order))
                 .collect(Collectors.groupingBy(RevealedRow::account, Collectors.toCollection(ArrayList::new)));
+        Set<Digest> counted = revealed.stream().map(RevealedRow::slot).collect(Collectors.toSet());
         List<HistoryRow> settled = new ArrayList<>(history);
         for (int i = 0; i < history.size(); i++) {
             HistoryRow row = history.get(i);
@@ -61,6 +62,23 @@ public final class Doubts {
                                         "excluded",
                                         0,
                                         "")));
+            } else if (slice.account(bid).trader().isCold()
+                    && row.acknowledged()
+                    && !row.hasReceipt()
+                    && !counted.contains(row.slot())) {
+                // A command's repeat that meets the close is done if an earlier try counts, which the check then asks
+                // for.
+                settled.set(
+                        i,
+                        new HistoryRow(
+                                row.row(),
+                                Digest.ZERO,
+                                row.sentUs(),
+                                row.answeredUs(),
+                                row.answer(),
+                                HistoryRow.STOOD,
+                                0,
+                                ""));
             }
         }
         return settled;
