@@ -27,6 +27,7 @@ import gavel.core.opening.Shares;
 import gavel.core.receipt.Sender;
 import gavel.core.recovery.HeldInquiry;
 import gavel.core.recovery.Recovery;
+import gavel.core.recovery.Whereabouts;
 import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.Refill;
 import gavel.core.repair.BatchServer;
@@ -36,8 +37,11 @@ import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
+import gavel.protocol.Move;
+import gavel.protocol.Moves;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Outlook;
 import gavel.protocol.bid.Entries;
@@ -72,6 +76,7 @@ public final class Validator {
     private final HeapBudget heap;
     private final Refill refill;
     private final CancelledAuctions cancelled;
+    private final Whereabouts whereabouts;
     private final Recovery recovery;
     private final HeldInquiry heldInquiry;
     private final BatchServer batchServer;
@@ -101,7 +106,9 @@ public final class Validator {
         this.heap = new HeapBudget(self, runs.values(), () -> log().keptLots());
         this.log = new ControlLog(self, chain, heap::entriesTaken, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
-        this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
+        this.whereabouts = new Whereabouts(self);
+        this.recovery =
+                new Recovery(self, whereabouts, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.heldInquiry = new HeldInquiry(self, recovery);
         this.cancelled = new CancelledAuctions(self, log, () -> refilled);
         this.batchServer = new BatchServer(self);
@@ -120,7 +127,18 @@ public final class Validator {
         followLedger();
         beat();
         self.repeat(Timer.HEARTBEAT.duration(), this::beat);
+        whereabouts.start();
         recovery.start();
+    }
+
+    /** Where the cluster's processes are, as far as this one knows. For any thread. */
+    public Moves moves() {
+        return whereabouts.moves();
+    }
+
+    /** Whether another machine runs this process. This one then only serves its disk, until it is told to take over. */
+    public boolean superseded() {
+        return recovery.superseded();
     }
 
     public Self self() {
@@ -207,6 +225,28 @@ public final class Validator {
                 .toList();
     }
 
+    /** Takes a message from any machine with a validator's key, whether or not that runs the process. */
+    public void onMessage(Peer from, Address at, Message message) {
+        boolean neighbour = from.shard() == self.shard();
+        boolean runsIt = at.equals(whereabouts.of(from));
+        if (runsIt && whereabouts.isHere() && !self.retired()) {
+            onMessage(from, message);
+            return;
+        }
+        switch (message) {
+            case Message.Moved(List<Move> moves) -> whereabouts.learn(moves);
+            case RecoveryMessage it when neighbour -> recovery.onMessage(from.validator(), at, it);
+            case Message.Heartbeat _ when !runsIt && !from.equals(self.peer()) -> whereabouts.tell(from, at);
+            case LaneMessage.Fetch it
+            when neighbour && runsIt ->
+                batchServer.onFetch(from.validator(), it, reply -> self.host().sendAt(from, at, reply));
+            case LaneMessage.Batches it
+            when from.equals(self.peer()) && recovery.former().equals(Optional.of(at)) -> onMessage(from, it);
+            default -> {}
+        }
+    }
+
+    /** Takes a message from the machine that runs the process. */
     public void onMessage(Peer from, Message message) {
         boolean neighbour = from.shard() == self.shard();
         int sender = from.validator();
@@ -223,8 +263,14 @@ public final class Validator {
             case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
             case Message.Ping(long sentNs) -> self.send(from, new Message.Echo(sentNs));
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
-            case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
-            case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
+            case RecoveryMessage it when neighbour -> recovery.onMessage(sender, whereabouts.of(from), it);
+            case Message.Moved(List<Move> moves) -> whereabouts.learn(moves);
+            // What a process asks of itself is for the disk that it had before.
+            case LaneMessage.Fetch it
+            when from.equals(self.peer()) && recovery.former().isPresent() ->
+                self.host().sendAt(from, recovery.former().orElseThrow(), it);
+            case LaneMessage.Fetch it
+            when neighbour -> batchServer.onFetch(sender, it, reply -> self.send(from, reply));
             case RollMessage it when neighbour && self.active() -> rolls.onMessage(sender, it);
             case RefillMessage it when neighbour -> refill.onMessage(sender, it);
             case HoldingsMessage it when neighbour -> onHoldings(sender, it);
@@ -247,8 +293,9 @@ public final class Validator {
      * Says that a peer may lack messages that were sent to it, and can be sent them now: the link to it has a new
      * connection, or has room again after dropping some. A peer can cause this four times a second at most.
      */
-    public void onLinkRenewed(Peer peer) {
-        if (peer.shard() == self.shard()) {
+    public void onLinkRenewed(Peer peer, Address at) {
+        whereabouts.tell(peer, at);
+        if (peer.shard() == self.shard() && at.equals(whereabouts.of(peer)) && !peer.equals(self.peer())) {
             self.liveness().sendNextBeat();
             recovery.registerAgainAt(peer);
         }
@@ -376,6 +423,9 @@ public final class Validator {
     }
 
     private boolean beat() {
+        if (self.retired() || !whereabouts.isHere()) {
+            return !self.retired();
+        }
         long backlogNs = Opening.backlogNs(
                 runs.values().stream().map(AuctionRun::opening).toList());
         long soonNs = self.host().wallNs() + Timer.REST_UNTIL_CLOSE.ns();
@@ -499,7 +549,11 @@ public final class Validator {
     }
 
     private void activate() {
+        recovery.inherited();
         self.store().afterSync(() -> {
+            if (self.retired()) {
+                return;
+            }
             self.activate();
             log.start();
             beat();

@@ -6,6 +6,7 @@ import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.message.Message;
 import gavel.core.recovery.Recovery;
+import gavel.core.recovery.Takeover;
 import gavel.crypto.group.Group;
 import gavel.node.api.Api;
 import gavel.node.host.CoreThread;
@@ -31,6 +32,7 @@ import gavel.node.watch.Metrics;
 import gavel.node.watch.MetricsServer;
 import gavel.node.watch.Monitor;
 import gavel.node.web.Board;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import io.vertx.core.net.SocketAddress;
@@ -101,6 +103,7 @@ public final class Node implements AutoCloseable {
             Host host = wrap.apply(new ProcessHost(core, workers, network, store, metrics.bids(), seat.successors()));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
+            server.announce(() -> validator.moves().inShard(self.shard()));
             server.giveWayTo(monitor::takenBytes);
             core.thrift().exceptWhile(() -> monitor.closesWithin(Thrift.ENDS_BEFORE_A_CLOSE));
             CoresForReads forReads = new CoresForReads(workers, monitor::work);
@@ -234,6 +237,18 @@ public final class Node implements AutoCloseable {
         return isNew;
     }
 
+    /** Lets the next start with this config take its process over from the machine that runs it now, once. */
+    public static void takeOver(NodeConfig config, Takeover takeover) {
+        Cluster cluster = ClusterFile.read(config.cluster());
+        Peer self = config.peerIn(cluster, KeyFolder.open(config.keys()));
+        try (var database = new DataFolder(config.data()).open(cluster, self)) {
+            write(database, store -> {
+                Recovery.takeOver(store, takeover);
+                return true;
+            });
+        }
+    }
+
     /** Starts a process of a new cluster that keeps nothing. */
     public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
         Database database = Database.inMemory();
@@ -334,32 +349,40 @@ public final class Node implements AutoCloseable {
     }
 
     private static boolean markIfNew(Database database, Peer self, Consumer<Store> mark) {
+        return write(database, store -> {
+            boolean isNew = !Recovery.hasBooted(store, self.validator());
+            if (isNew) {
+                mark.accept(store);
+            }
+            return isNew;
+        });
+    }
+
+    /** Returns what {@code change} says, once its writes are durable. */
+    private static boolean write(Database database, Predicate<Store> change) {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         DiskStore store = new DiskStore(database, Runnable::run, durable::completeExceptionally, _ -> {});
         try {
-            if (Recovery.hasBooted(store, self.validator())) {
-                return false;
-            }
-            mark.accept(store);
+            boolean changed = change.test(store);
             store.afterSync(() -> durable.complete(null));
             durable.join();
-            return true;
+            return changed;
         } finally {
             store.stopWriting();
         }
     }
 
-    private void deliver(Peer from, Message message) {
+    private void deliver(Peer from, Address at, Message message) {
         if (inbound.test(from, message)) {
             if (message instanceof Message.Echo) {
                 monitor.onEcho(from);
             }
-            validator.onMessage(from, message);
+            validator.onMessage(from, at, message);
         }
     }
 
-    private void renewed(Peer peer) {
-        validator.onLinkRenewed(peer);
+    private void renewed(Peer peer, Address at) {
+        validator.onLinkRenewed(peer, at);
     }
 
     /** A process that cannot write, or whose state is in doubt, must not go on looking alive to its peers. */

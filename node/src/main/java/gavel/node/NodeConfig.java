@@ -3,6 +3,7 @@ package gavel.node;
 import gavel.core.host.Peer;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
@@ -19,9 +20,16 @@ import java.util.Optional;
  * @param data the data folder
  * @param listen the local address to listen on, if not every interface
  * @param metrics the local HOST:PORT at which to serve metrics, if not the default. Port 0 is any that is free
+ * @param endpoint where others reach this machine, if it is not the cluster file's
  */
 public record NodeConfig(
-        Path cluster, Path keys, Path data, int shard, Optional<String> listen, Optional<String> metrics) {
+        Path cluster,
+        Path keys,
+        Path data,
+        int shard,
+        Optional<String> listen,
+        Optional<String> metrics,
+        Optional<Roster.Endpoint> endpoint) {
     /** Whoever starts many processes on one machine gives them this. */
     public static final String ANY_LOOPBACK_PORT = "127.0.0.1:0";
 
@@ -34,6 +42,11 @@ public record NodeConfig(
         if (shard < 0) {
             throw new IllegalArgumentException("shards count from 0, not " + shard);
         }
+    }
+
+    public NodeConfig(
+            Path cluster, Path keys, Path data, int shard, Optional<String> listen, Optional<String> metrics) {
+        this(cluster, keys, data, shard, listen, metrics, Optional.empty());
     }
 
     public NodeConfig(Path cluster, Path keys, Path data, int shard) {
@@ -54,7 +67,13 @@ public record NodeConfig(
         Path keys = base.resolve(config.keys).normalize();
         Path data = base.resolve(config.data).normalize();
         return new NodeConfig(
-                base.resolve(config.cluster).normalize(), keys, data, config.shard, config.listen, config.metrics);
+                base.resolve(config.cluster).normalize(),
+                keys,
+                data,
+                config.shard,
+                config.listen,
+                config.metrics,
+                config.endpoint);
     }
 
     public static void requireApart(Path keys, Path data) {

@@ -7,6 +7,7 @@ import gavel.node.keys.Certificates;
 import gavel.node.keys.KeyFolder;
 import gavel.node.net.Site;
 import gavel.node.net.TlsIdentity;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.wire.Digest;
@@ -25,7 +26,8 @@ public record Seat(Cluster cluster, Site site, SigningKey identity, KeyShare sha
         KeyShare share = keys.share(cluster);
         Peer self = config.peerIn(cluster, keys);
         TlsIdentity tls = Certificates.naming(cluster.roster().member(self.validator()), keys.tls());
-        Site site = new Site(cluster.roster(), self, tls, cluster.id(), config.listen());
+        Site site =
+                new Site(cluster.roster(), self, tls, cluster.id(), config.listen()).at(new Address(config.endpoint()));
         return new Seat(cluster, site, keys.signingKey(), share, next -> {
             try {
                 return keys.accepts(cluster.roster().epoch() + 1, next);

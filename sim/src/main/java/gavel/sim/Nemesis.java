@@ -181,7 +181,11 @@ final class Nemesis implements Network.Tap {
                     .filter(machine -> !plot.lies().containsKey(machine.peer().validator()))
                     .toList();
             healed.addAll(
-                    dice.some(honest, dice.chance(0.6) ? size.quorum() : dice.between(size.quorum(), honest.size())));
+                    fleet.needsMoreThanAQuorum(shard)
+                            ? honest
+                            : dice.some(
+                                    honest,
+                                    dice.chance(0.6) ? size.quorum() : dice.between(size.quorum(), honest.size())));
         }
         heal(healed);
         return healed;

@@ -4,6 +4,7 @@ import gavel.core.Validator;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.core.message.RollMessage;
+import gavel.protocol.Address;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
 import gavel.sim.cast.Keys;
@@ -31,12 +32,12 @@ final class RollAccomplices {
     }
 
     /** Passes a message to its receiver. A liar's second round comes late, so that what it names is old by then. */
-    void deliver(Validator to, Peer from, Message message) {
+    void deliver(Validator to, Peer from, Address at, Message message) {
         if (message instanceof RollMessage.Recall && liars.contains(from.validator())) {
-            to.self().host().after(HELD_BACK, () -> to.onMessage(from, message));
+            to.self().host().after(HELD_BACK, () -> to.onMessage(from, at, message));
         } else {
             echo(to, from, message);
-            to.onMessage(from, message);
+            to.onMessage(from, at, message);
         }
     }
 

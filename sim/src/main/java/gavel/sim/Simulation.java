@@ -75,6 +75,7 @@ public final class Simulation {
     private final Exchange exchange;
     private final RollReaders rollReaders;
     private final Optional<KeyChanges> keyChanges;
+    private final Optional<Takeovers> takeovers;
     private long recoveryNs;
 
     private Simulation(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
@@ -100,6 +101,8 @@ public final class Simulation {
                 Optional.of(new KeyRing(keys, witness, new Dice(-seed))).filter(_ -> hasSeveralKeys());
         exchange = new Exchange(keys, ring, fleet, witness, agenda, dice.fork());
         keyChanges = ring.map(it -> new KeyChanges(exchange, it, market, agenda, new Dice(-seed - 1)));
+        takeovers = Optional.of(new Takeovers(keys, size, plot, fleet, network, agenda, root.fork()))
+                .filter(_ -> hasTakeovers());
     }
 
     public static Report run(long seed) {
@@ -138,6 +141,7 @@ public final class Simulation {
                 + (hasSmallAllowances() ? "; small allowances" : "")
                 + (hasGridFaults() ? "; grid faults" : "")
                 + (hasSeveralKeys() ? "; several keys" : "")
+                + (hasTakeovers() ? "; takeovers" : "")
                 + (hasUpgrade() ? "; upgrade" : "");
     }
 
@@ -155,6 +159,10 @@ public final class Simulation {
         return seed % 5 == 3;
     }
 
+    private boolean hasTakeovers() {
+        return seed % 7 < 3 && !hasUpgrade();
+    }
+
     private boolean hasUpgrade() {
         return keys.cluster().roster().rules() != Edition.NEWEST;
     }
@@ -164,6 +172,7 @@ public final class Simulation {
         openAccounts();
         long lastCloseNs = hasUpgrade() ? liveThroughUpgrade() : planAuctions(BIDDING_NS);
         runUntil(planHealing(lastCloseNs), () -> false);
+        takeovers.ifPresent(Takeovers::heal);
         List<Machine> healed = nemesis.heal();
         requireResults(healed, Math.max(agenda.nowNs(), lastCloseNs));
         requireAnExtract(healed);
@@ -258,6 +267,7 @@ public final class Simulation {
             if (first || dice.nextBoolean()) {
                 nemesis.trouble(closeNs);
             }
+            takeovers.ifPresent(it -> it.plan(closeNs));
             if (dice.chance(first ? 0.05 : 0.25)) {
                 exchange.cancel(closeNs + dice.nextLong(-SECOND, SECOND / 2), sale);
             }

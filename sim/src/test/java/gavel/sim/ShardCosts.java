@@ -159,7 +159,7 @@ final class ShardCosts implements Machine.Operator {
         Validator validator = new Validator(
                 keys.cluster(), peer, keys.identity(peer.validator()), keys.share(peer.validator()), host);
         long lagNs = new SplittableRandom(peer.hashCode()).nextInt(slowness.lagMs() + 1) * MS;
-        return new Machine.Program(validator, (from, message) -> {
+        return new Machine.Program(validator, (from, _, message) -> {
             long delayNs = switch (message) {
                 case TallyMessage.Gives(var value)
                 when !(value instanceof RowsStored) -> transferNs(from, peer, message);

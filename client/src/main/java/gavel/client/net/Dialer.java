@@ -1,6 +1,7 @@
 package gavel.client.net;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.Moves;
 import gavel.protocol.Roster;
 import gavel.protocol.file.PinnedTrust;
 import io.netty.bootstrap.Bootstrap;
@@ -41,18 +42,20 @@ public final class Dialer implements AutoCloseable {
     private static final String[] KEY_EXCHANGE = {"X25519"};
 
     private final Roster roster;
+    private final Moves moves;
     private final Addresses addresses;
     private final Map<String, String> environment;
     private final EventLoopGroup loops;
     private final SslContext tls;
 
     public Dialer(Cluster cluster, int threads) {
-        this(cluster.roster(), threads, new Addresses(), System.getenv());
+        this(cluster, threads, new Addresses(), System.getenv());
     }
 
-    Dialer(Roster roster, int threads, Addresses addresses, Map<String, String> environment) {
+    Dialer(Cluster cluster, int threads, Addresses addresses, Map<String, String> environment) {
         this.environment = environment;
-        this.roster = roster;
+        this.roster = cluster.roster();
+        this.moves = new Moves(cluster);
         this.addresses = addresses;
         this.loops = loops(threads);
         this.tls = Tls.context(
@@ -68,6 +71,11 @@ public final class Dialer implements AutoCloseable {
         var _ = loops(1).shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
+    /** Where the processes are, as far as any connection has told. */
+    public Moves moves() {
+        return moves;
+    }
+
     /** One of the event loops, in turn. */
     public Loop nextLoop() {
         return new Loop(loops.next());
@@ -76,7 +84,7 @@ public final class Dialer implements AutoCloseable {
     /** Call it on {@code loop}, where it also completes. The channel has done its handshake. */
     CompletableFuture<Channel> dial(int validator, int shard, Loop loop) {
         Roster.Member member = roster.member(validator);
-        Roster.Endpoint endpoint = member.endpoints().get(shard);
+        Roster.Endpoint endpoint = moves.endpoint(validator, shard);
         Optional<HttpProxy> proxy;
         try {
             proxy = HttpProxy.to(endpoint.host(), endpoint.apiPort(), environment);

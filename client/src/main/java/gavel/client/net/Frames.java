@@ -25,6 +25,11 @@ public final class Frames {
     /** The status of a reply that others will follow. */
     public static final int PART = 206;
 
+    /** The id and status of a reply that nobody asked for, with the moves in the validator's shard. */
+    public static final int MOVES_ID = 0;
+
+    public static final int MOVES = 103;
+
     /** A request for this path is answered at once, with nothing. */
     public static final String PING = "";
 

@@ -3,7 +3,10 @@ package gavel.client.net;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,6 +37,7 @@ public final class Link {
     private static final long LONGEST_GAP_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final int MOST_REPRIEVES = 3;
+    private static final int MOST_MOVES_BYTES = 16 << 10;
 
     private static final Call PING = Call.get(Frames.PING);
 
@@ -194,7 +198,7 @@ public final class Link {
                 spokeNs = System.nanoTime();
                 Watched watched = new Watched();
                 silence = new SilenceWatch(links, links.redials(), watched);
-                opened.pipeline().addFirst(watched).addLast(new Replies());
+                opened.pipeline().addFirst(watched).addLast(new ReplyDecoder());
                 if (waiting > 0) {
                     silence.onAsked(true);
                 }
@@ -206,6 +210,11 @@ public final class Link {
 
     void close() {
         lose(new IOException("the connection was closed"));
+    }
+
+    /** Its process has moved, so what can be asked again is asked there. */
+    void leave() {
+        end(new IOException("it has moved to another machine"), _ -> true);
     }
 
     /** Returns the time of the request. */
@@ -270,13 +279,17 @@ public final class Link {
 
     private int mostReplyBytes(int id) {
         Request request = unanswered.getOrDefault(id, watches.get(id));
-        return request == null ? 0 : request.call().mostReplyBytes();
+        return id == Frames.MOVES_ID
+                ? MOST_MOVES_BYTES
+                : request == null ? 0 : request.call().mostReplyBytes();
     }
 
     private void received(Frames.ReplyHead head, byte[] body) {
         boolean notice = head.status() == Frames.NOTICE;
         Request request = unanswered.get(head.id());
-        if (watches.containsKey(head.id())) {
+        if (head.id() == Frames.MOVES_ID && head.status() == Frames.MOVES) {
+            hearMoves(body);
+        } else if (watches.containsKey(head.id())) {
             links.routes().onReceiving(validator);
             (head.status() == Frames.PART ? watches.get(head.id()) : watches.remove(head.id()))
                     .onReply()
@@ -297,6 +310,14 @@ public final class Link {
             stirred |= request.isAwaited() || waiting == 0;
             writeSoon();
             request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));
+        }
+    }
+
+    private void hearMoves(byte[] body) {
+        try {
+            links.learn(Wire.decode(Replies.Moves.class, body).moves());
+        } catch (MalformedException e) {
+            end(e);
         }
     }
 
@@ -403,7 +424,7 @@ public final class Link {
         }
     }
 
-    private final class Replies extends ByteToMessageDecoder {
+    private final class ReplyDecoder extends ByteToMessageDecoder {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
             if (ended != null) {

@@ -6,7 +6,9 @@ import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
 import gavel.client.policy.Upkeep;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
+import gavel.protocol.Move;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.HashMap;
@@ -37,6 +39,7 @@ public final class Links implements Transport {
     private final Upkeep upkeep;
     private final Redials redials;
     private final Map<Integer, Link> links = new HashMap<>();
+    private final Map<Integer, Address> dialled = new HashMap<>();
     private Optional<Identity> identity = Optional.empty();
     private final AtomicLong requests = new AtomicLong();
     private final AtomicLong pings = new AtomicLong();
@@ -239,6 +242,17 @@ public final class Links implements Transport {
         (isPing ? pings : requests).incrementAndGet();
     }
 
+    /** Leaves the machines that no longer run their processes, which may never answer. */
+    void learn(List<Move> offered) {
+        var _ = dialer.moves().learn(offered);
+        for (Link link : List.copyOf(links.values())) {
+            Address address = dialer.moves().address(link.validator(), shard);
+            if (!dialled.getOrDefault(link.validator(), address).equals(address)) {
+                link.leave();
+            }
+        }
+    }
+
     void ponged(Link link) {
         if (isCurrent(link)) {
             routes.onPong(link.validator());
@@ -273,6 +287,8 @@ public final class Links implements Transport {
 
     private CompletableFuture<Channel> handshake(int validator) {
         connections.incrementAndGet();
+        Address address = dialer.moves().address(validator, shard);
+        dialled.put(validator, address);
         return isClosed()
                 ? CompletableFuture.failedFuture(new IOException("the client is closed"))
                 : dialer.dial(validator, shard, loop);

@@ -30,7 +30,7 @@ class DialerTest {
         InetAddress hanging = InetAddress.ofLiteral("127.0.0.3");
         Addresses three = new Addresses(_ -> List.of(refusing, hanging, InetAddress.ofLiteral("::1")));
         try (ScriptedCluster servers = new ScriptedCluster("gavel_1.example", "::1");
-                Dialer dialer = new Dialer(servers.cluster.roster(), 1, three, Map.of());
+                Dialer dialer = new Dialer(servers.cluster, 1, three, Map.of());
                 ServerSocket mute = new ServerSocket(port(servers, 1), 8, hanging)) {
             assertThat(((InetSocketAddress) dial(dialer).remoteAddress())
                             .getAddress()
@@ -50,7 +50,7 @@ class DialerTest {
         Addresses addresses =
                 new Addresses(_ -> List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.3")));
         try (ScriptedCluster servers = new ScriptedCluster("gavel.example", "127.0.0.1");
-                Dialer dialer = new Dialer(servers.cluster.roster(), 1, addresses, Map.of())) {
+                Dialer dialer = new Dialer(servers.cluster, 1, addresses, Map.of())) {
             assertThatThrownBy(() -> dial(dialer)).cause().hasMessageStartingWith("Connection refused");
         }
     }
@@ -60,7 +60,7 @@ class DialerTest {
         try (ScriptedCluster servers = new ScriptedCluster("gavel.example", "127.0.0.1");
                 ServerSocket proxy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
                 Dialer dialer = new Dialer(
-                        servers.cluster.roster(),
+                        servers.cluster,
                         1,
                         new Addresses(_ -> {
                             throw new UnknownHostException();

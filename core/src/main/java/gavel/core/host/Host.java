@@ -1,6 +1,7 @@
 package gavel.core.host;
 
 import gavel.core.message.Message;
+import gavel.protocol.Address;
 import gavel.protocol.Edition;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -48,6 +49,19 @@ public interface Host {
      * repeated or reordered, but its sender cannot be forged. Nobody may change a message once it is sent.
      */
     void send(List<Peer> to, Message message);
+
+    /** This machine's. */
+    default Address address() {
+        return Address.LISTED;
+    }
+
+    /** From now on {@link #send} reaches this peer there. */
+    default void route(Peer peer, Address address) {}
+
+    /** Sends to one machine, which need not be the one that runs the process. It may be another of this very process. */
+    default void sendAt(Peer peer, Address address, Message message) {
+        send(List.of(peer), message);
+    }
 
     /** The newest rules of this release. The simulator names older ones, to leave auctions open as an earlier release would. */
     default Edition newestRules() {

@@ -31,6 +31,7 @@ public final class Self {
     private final HeapSpace heapSpace;
     private Boots boots;
     private boolean active;
+    private boolean retired;
 
     public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
         this.cluster = cluster;
@@ -119,12 +120,24 @@ public final class Self {
 
     /** For recovery alone. */
     public void learnBoot(int validator, int number) {
-        boots = boots.with(validator, number);
+        boots = boots.with(validator, retired && validator == validator() ? 0 : number);
     }
 
     /** For recovery alone. */
     public void activate() {
         active = true;
+    }
+
+    /** Whether another machine has taken this process over since it started. */
+    public boolean retired() {
+        return retired;
+    }
+
+    /** For recovery alone. Work that is under way may still sign a vote, but as boot 0, which counts with no honest one. */
+    public void retire() {
+        retired = true;
+        active = false;
+        learnBoot(validator(), 0);
     }
 
     public Vote vote(Digest statement) {
@@ -136,7 +149,7 @@ public final class Self {
      * the store has synced: signing later could claim knowledge that the decision did not have.
      */
     public SequencedMap<Digest, Vote> votes(List<Digest> statements, long timeNs) {
-        if (!active) {
+        if (!active && !retired) {
             throw new IllegalStateException("a vote before recovery has ended");
         }
         List<Vote> votes = Vote.cast(cluster, shard(), statements, validator(), timeNs, boots, identity);

@@ -1,6 +1,8 @@
 package gavel.core.message;
 
+import gavel.protocol.Move;
 import gavel.wire.Tag;
+import java.util.List;
 
 /**
  * What one process sends another. Tags: 1-19 recovery, 20-49 lanes and the close, 50-89 the log, 90-129 opening,
@@ -10,6 +12,7 @@ public sealed interface Message
         permits Message.Heartbeat,
                 Message.Ping,
                 Message.Echo,
+                Message.Moved,
                 OpeningMessage,
                 RecoveryMessage,
                 BiddingMessage,
@@ -60,6 +63,10 @@ public sealed interface Message
             return true;
         }
     }
+
+    /** Some or all of the moves that the sender knows. */
+    @Tag(4)
+    record Moved(List<Move> moves) implements Message {}
 
     /** Asks for an {@link Echo}, to learn how far behind the receiver's bulk link to the sender is. */
     @Tag(170)

@@ -7,6 +7,7 @@ import gavel.core.message.Boot;
 import gavel.protocol.quorum.Checks;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -15,10 +16,12 @@ final class BootTable {
     private static final Table<Boot> BOOTS = new Table<>("boot", Boot.class);
 
     private final Self self;
+    private final Whereabouts whereabouts;
     private final Map<Integer, Boot> latest = new TreeMap<>();
 
-    BootTable(Self self) {
+    BootTable(Self self, Whereabouts whereabouts) {
         this.self = self;
+        this.whereabouts = whereabouts;
         BOOTS.scan(self.store(), this::remember);
     }
 
@@ -30,7 +33,11 @@ final class BootTable {
         return List.copyOf(latest.values());
     }
 
-    /** Takes and stores those that are news and are signed. */
+    Optional<Boot> of(int validator) {
+        return Optional.ofNullable(latest.get(validator));
+    }
+
+    /** Takes and stores those that are news and are signed. Of two with one number, the first stays. */
     void learn(List<Boot> offered) {
         List<Boot> news = offered.stream()
                 .limit(self.cluster().size())
@@ -43,6 +50,7 @@ final class BootTable {
         for (int i = 0; i < news.size(); i++) {
             Boot boot = news.get(i);
             if (verdicts.get(i).getAsBoolean() && isNews(boot)) {
+                whereabouts.learn(boot.move().stream().toList());
                 remember(boot);
                 BOOTS.put(self.store(), boot, boot.validator());
             }
@@ -51,7 +59,7 @@ final class BootTable {
 
     private boolean isNews(Boot boot) {
         return self.cluster().has(boot.validator())
-                && boot.number() > self.boots().of(boot.validator());
+                && boot.number() > of(boot.validator()).map(Boot::number).orElse(0);
     }
 
     private void remember(Boot boot) {

@@ -11,6 +11,8 @@ import gavel.core.message.RecoveryMessage;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Part;
 import gavel.core.message.RecoveryMessage.Tell;
+import gavel.protocol.Address;
+import gavel.protocol.quorum.Checks;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +35,8 @@ import java.util.random.RandomGenerator;
  *       swell an auction's past a message, and it then comes in parts, each from q-1 others.
  * </ol>
  *
- * It answers the same questions from others all along.
+ * It answers the same questions from others all along. A peer registers one start for each number, so two processes of a
+ * validator cannot both finish with the same one. A machine registers none unless the latest move names it.
  */
 public final class Recovery {
     /** Present unless this disk was empty and has yet to get back what it held. */
@@ -42,12 +45,20 @@ public final class Recovery {
     /** Present if the administrator has said that this disk is new, which a lost disk may be said to be too. */
     private static final Table<Boolean> SAID_NEW = new Table<>("said-new", Boolean.class);
 
+    /** It leaves behind any starts of the old machine that reached only a few peers, whose votes would not count with this one's. */
+    private static final int STEP_OF_A_MOVE = 10;
+
     private final Self self;
+    private final Whereabouts whereabouts;
+    private final Succession succession;
     private final BootTable boots;
     private final BiFunction<Integer, Optional<Part>, Memory> memoryFor;
     private final Map<Integer, Tell> replies = new TreeMap<>();
     private final BitSet answering = new BitSet();
+    private final Consumer<Map<Integer, Memory>> onLogHeard;
     private Consumer<Map<Integer, Memory>> onHeard;
+    private Optional<Tell> formersReply = Optional.empty();
+    private boolean formerAnswers;
     private Ask question;
     private boolean askable = true;
     private boolean heard;
@@ -55,16 +66,23 @@ public final class Recovery {
 
     /**
      * @param memoryFor what a validator is told of an auction, or else of the log
-     * @param onHeard called once, with enough peers' memories of the log, by validator
+     * @param onHeard given enough peers' memories of the log, by validator. It is called again if all must be asked anew
      */
     public Recovery(
-            Self self, BiFunction<Integer, Optional<Part>, Memory> memoryFor, Consumer<Map<Integer, Memory>> onHeard) {
+            Self self,
+            Whereabouts whereabouts,
+            BiFunction<Integer, Optional<Part>, Memory> memoryFor,
+            Consumer<Map<Integer, Memory>> onHeard) {
         this.self = self;
-        this.boots = new BootTable(self);
+        this.boots = new BootTable(self, whereabouts);
+        this.whereabouts = whereabouts;
+        this.succession = new Succession(self, whereabouts);
+        this.onLogHeard = onHeard;
         this.memoryFor = memoryFor;
         this.onHeard = onHeard;
         this.question = new Ask(nonce(self.host().random()), Optional.empty(), Optional.empty());
         this.refilling = !isFilled(self.store());
+        whereabouts.whenElsewhere(() -> question.boot().ifPresent(_ -> self.retire()));
     }
 
     /** False for a store that was empty and has yet to get back what it held. */
@@ -85,6 +103,12 @@ public final class Recovery {
         SAID_NEW.put(store, true);
     }
 
+    /** Lets the next start on this disk take its process over from another machine, once. What the disk holds may be old. */
+    public static void takeOver(Store store, Takeover takeover) {
+        FILLED.delete(store);
+        Succession.allow(store, takeover);
+    }
+
     /** Whether the store knows of a start of this validator that may have voted, on this disk or an earlier one. */
     public static boolean hasBooted(Store store, int validator) {
         return BootTable.holds(store, validator);
@@ -94,7 +118,7 @@ public final class Recovery {
         ask();
         self.repeat(Timer.RECOVERY_ASK_AGAIN.duration(), () -> {
             ask();
-            return !self.active();
+            return !self.active() && !self.retired();
         });
     }
 
@@ -108,7 +132,7 @@ public final class Recovery {
 
     /** For a peer that may have missed this boot. Its votes and those of peers that know the boot are dearer to combine. */
     public void registerAgainAt(Peer peer) {
-        if (heard) {
+        if (heard && !self.retired()) {
             self.send(peer, question);
         }
     }
@@ -132,17 +156,34 @@ public final class Recovery {
     public void refilled() {
         FILLED.put(self.store(), true);
         refilling = false;
+        succession.end();
     }
 
-    public void onMessage(int sender, RecoveryMessage message) {
+    /** The peers' memories are on this disk. */
+    public void inherited() {
+        succession.inherited();
+    }
+
+    /** Whether another machine runs this process, and this one has no leave to take it over. */
+    public boolean superseded() {
+        return self.retired() || !(whereabouts.isHere() || succession.mayMove());
+    }
+
+    /** The machine that this one is taking over from, if that has answered. */
+    public Optional<Address> former() {
+        return succession.former().filter(_ -> formerAnswers);
+    }
+
+    /** @param at the sender's machine, which need not be the one that runs its process */
+    public void onMessage(int sender, Address at, RecoveryMessage message) {
         switch (message) {
-            case Ask ask -> answer(sender, ask);
-            case Tell tell -> hear(sender, tell);
+            case Ask ask -> answer(sender, at, ask);
+            case Tell tell -> hear(sender, at, tell);
         }
     }
 
     private void ask() {
-        if (heard || !askable) {
+        if (heard || !askable || self.retired()) {
             return;
         }
         // A peer that was refilling may have finished, so it is asked again.
@@ -153,50 +194,111 @@ public final class Recovery {
                         .orElse(true))
                 .toList();
         self.host().send(wanted, question);
+        if (formersReply.isEmpty()) {
+            succession.former().ifPresent(former -> self.host().sendAt(self.peer(), former, question));
+        }
     }
 
-    private void answer(int sender, Ask ask) {
-        if (sender == self.validator()
-                || answering.get(sender)
-                || ask.boot().filter(boot -> boot.validator() != sender).isPresent()) {
+    /** Any machine may ask which boots are known. Only the one that runs the process can register one. */
+    private void answer(int sender, Address at, Ask ask) {
+        Peer asker = new Peer(sender, self.shard());
+        if (ask.boot().filter(boot -> boot.validator() != sender).isPresent()) {
             return;
         }
-        answering.set(sender);
+        whereabouts.learn(ask.boot().flatMap(Boot::move).stream().toList());
+        boolean runsIt = at.equals(whereabouts.of(asker));
+        boolean isOwn = sender == self.validator();
+        int slot = 2 * sender + (runsIt ? 0 : 1);
+        if (answering.get(slot) || (isOwn ? at.equals(self.host().address()) : !answersPeers())) {
+            return;
+        }
+        if (!runsIt || ask.boot().isEmpty()) {
+            whereabouts.tell(asker, at);
+        }
+        if (!runsIt && ask.boot().isPresent()) {
+            return;
+        }
+        answering.set(slot);
         boots.learn(ask.boot().stream().toList());
         Tell tell =
                 new Tell(ask.nonce(), refilling, boots.all(), ask.boot().map(_ -> memoryFor.apply(sender, ask.part())));
         self.store().afterSync(() -> {
-            answering.clear(sender);
-            self.send(sender, tell);
+            answering.clear(slot);
+            if (runsIt && !isOwn && at.equals(whereabouts.of(asker))) {
+                self.send(asker, tell);
+            } else {
+                self.host().sendAt(asker, at, tell);
+            }
         });
     }
 
-    private void hear(int sender, Tell tell) {
+    private void hear(int sender, Address at, Tell tell) {
         if (heard
-                || sender == self.validator()
                 || !tell.nonce().equals(question.nonce())
                 || tell.memory().isPresent() != question.boot().isPresent()) {
             return;
         }
         boots.learn(tell.boots());
-        replies.put(sender, tell);
         Optional<Boot> registering = question.boot();
-        if (registering.isEmpty()) {
-            if (refilling && hasNobodyBegun() && SAID_NEW.get(self.store()).isPresent()) {
-                refilled();
-            }
-            if (isEnough()) {
-                register();
-            }
-        } else if (self.boots().of(self.validator()) > registering.get().number()) {
-            // An earlier start died while it was registering a higher number.
+        if (self.retired()) {
+            return;
+        } else if (registering.filter(boot -> hasRival(boot, tell)).isPresent()) {
+            // An earlier start died while it was registering, or another machine is doing so and has yet to give way.
             register();
+            return;
+        } else if (sender == self.validator()) {
+            if (succession.former().equals(Optional.of(at))) {
+                formerAnswers = true;
+                formersReply = Optional.of(tell);
+            }
+        } else if (at.equals(whereabouts.of(new Peer(sender, self.shard())))) {
+            replies.put(sender, tell);
+        }
+        if (registering.isEmpty()) {
+            prepare();
         } else {
             replies.entrySet().removeIf(reply -> isOutlived(reply.getKey(), reply.getValue()));
             if (isEnough()) {
                 finish();
             }
         }
+    }
+
+    /** A spare moves one reply short of enough, since that one may have to come from another spare, which must find it first. */
+    private void prepare() {
+        if (refilling
+                && runsHere()
+                && hasNobodyBegun()
+                && SAID_NEW.get(self.store()).isPresent()) {
+            refilled();
+        }
+        if (succession.mayMove() && hasEnoughWhole()) {
+            succession.move();
+        }
+        if (runsHere() && isEnough()) {
+            register();
+        }
+    }
+
+    /** One that can get its old machine's memory does not answer without it. */
+    private boolean answersPeers() {
+        return runsHere() && !succession.waitsForFormer();
+    }
+
+    private boolean runsHere() {
+        return whereabouts.isHere() && !self.retired();
+    }
+
+    /** Whether some other start of this validator has this boot's number, or a higher one. */
+    private boolean hasRival(Boot own, Tell tell) {
+        return self.boots().of(self.validator()) > own.number()
+                || tell.boots().stream()
+                        .filter(boot -> boot.validator() == own.validator())
+                        .limit(1)
+                        .anyMatch(boot -> boot.number() == own.number()
+                                && !boot.start().equals(own.start())
+                                && boot.check(self.cluster(), self.shard(), new Checks(self.cluster()))
+                                        .getAsBoolean());
     }
 
     /** Whether its sender has started again since, perhaps without the disk that registered this boot. */
@@ -211,18 +313,33 @@ public final class Recovery {
     }
 
     private boolean isEnough() {
-        int others = self.cluster().quorum() - 1;
-        int whole = Math.min(others, self.cluster().size() - others);
-        return replies.size() >= others
-                && replies.values().stream().filter(tell -> !tell.refilling()).count() >= whole;
+        return replies.size() >= self.cluster().quorum() - 1 && hasEnoughWhole();
     }
 
+    /** A spare learns from at most one other disk that is refilling, so at most two come back on the word of the same peers. */
+    private boolean hasEnoughWhole() {
+        int others = self.cluster().quorum() - 1;
+        int whole = Math.min(others, self.cluster().size() - others);
+        return replies.values().stream().filter(tell -> !tell.refilling()).count()
+                        >= (succession.isUnderWay() ? Math.max(whole, others - 1) : whole)
+                && (formersReply.isPresent() || !succession.waitsForFormer());
+    }
+
+    /** Begins with the log even if it had got further under another number, since a rival may have voted meanwhile. */
     private void register() {
-        int number = self.boots().of(self.validator()) + 1;
-        Boot boot = Boot.sign(self.cluster(), self.shard(), self.validator(), number, self.identity());
+        boolean hasMoved = !boots.of(self.validator())
+                .map(Boot::address)
+                .orElse(Address.LISTED)
+                .equals(self.host().address());
+        int number = self.boots().of(self.validator()) + (hasMoved ? STEP_OF_A_MOVE : 1);
+        Boot.Start start = new Boot.Start(
+                self.host().random().nextLong(), whereabouts.moves().of(self.validator(), self.shard()));
+        Boot boot = Boot.sign(self.cluster(), self.shard(), self.validator(), number, start, self.identity());
+        onHeard = onLogHeard;
+        formersReply = Optional.empty();
         boots.learn(List.of(boot));
         replies.clear();
-        question = new Ask(nonce(self.host().random()), Optional.of(boot), question.part());
+        question = new Ask(nonce(self.host().random()), Optional.of(boot), Optional.empty());
         askable = false;
         self.store().afterSync(() -> {
             askable = true;
@@ -234,7 +351,9 @@ public final class Recovery {
         heard = true;
         Map<Integer, Memory> memories = new TreeMap<>();
         replies.forEach((sender, tell) -> memories.put(sender, tell.memory().orElseThrow()));
+        formersReply.flatMap(Tell::memory).ifPresent(memory -> memories.put(self.validator(), memory));
         replies.clear();
+        formersReply = Optional.empty();
         onHeard.accept(memories);
     }
 

@@ -12,6 +12,7 @@ import gavel.core.message.Memory;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Part;
 import gavel.core.message.RecoveryMessage.Tell;
+import gavel.protocol.Address;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,11 +28,17 @@ class RecoveryTest {
     private final ManualHost host = new ManualHost();
     private final Self self = ALL.self(1, host);
     private final List<Map<Integer, Memory>> heard = new ArrayList<>();
-    private final Recovery recovery = new Recovery(self, (_, _) -> NOTHING, heard::add);
+    private final Recovery recovery = new Recovery(self, new Whereabouts(self), (_, _) -> NOTHING, heard::add);
 
     private static Boot boot(int validator, int number) {
         Self signer = ALL.self(validator, new ManualHost());
-        return Boot.sign(signer.cluster(), signer.shard(), signer.validator(), number, signer.identity());
+        return Boot.sign(
+                signer.cluster(),
+                signer.shard(),
+                signer.validator(),
+                number,
+                new Boot.Start(0, Optional.empty()),
+                signer.identity());
     }
 
     private Ask question() {
@@ -43,6 +50,7 @@ class RecoveryTest {
         for (int peer = from; peer <= to; peer++) {
             recovery.onMessage(
                     peer,
+                    Address.LISTED,
                     new Tell(ask.nonce(), refilling, List.of(boots), ask.boot().map(_ -> NOTHING)));
         }
     }
@@ -55,7 +63,7 @@ class RecoveryTest {
 
     @Test
     void takesTheBootAfterTheHighestThatItsPeersCanProve() {
-        Boot invented = new Boot(1, 1_000, boot(2, 1_000).signature());
+        Boot invented = new Boot(Optional.empty(), 1, 1_000, boot(2, 1_000).signature());
         assertThat(registration(boot(1, 4), invented).boot().orElseThrow().number())
                 .isEqualTo(5);
     }
@@ -121,14 +129,14 @@ class RecoveryTest {
     @Test
     void aPeersBootIsOnDiskBeforeItIsAnswered() {
         host.diskStalled = true;
-        recovery.onMessage(2, new Ask(Digest.ZERO, Optional.of(boot(2, 3)), Optional.empty()));
+        recovery.onMessage(2, Address.LISTED, new Ask(Digest.ZERO, Optional.of(boot(2, 3)), Optional.empty()));
         host.runMs(10);
         assertThat(host.take(Tell.class)).isEmpty();
         host.diskStalled = false;
         host.runMs(0);
         assertThat(host.take(Tell.class)).singleElement().matches(Tell::refilling);
         Self restarted = ALL.self(1, host.afterCrash());
-        assertThat(new BootTable(restarted).all()).containsExactly(boot(2, 3));
+        assertThat(new BootTable(restarted, new Whereabouts(restarted)).all()).containsExactly(boot(2, 3));
     }
 
     @Test
@@ -164,7 +172,7 @@ class RecoveryTest {
         assertThat(recovery.refilling()).isTrue();
         Recovery.genesis(host);
         host.runMs(0);
-        assertThat(new Recovery(self, (_, _) -> NOTHING, heard::add).refilling())
+        assertThat(new Recovery(self, new Whereabouts(self), (_, _) -> NOTHING, heard::add).refilling())
                 .isFalse();
     }
 }

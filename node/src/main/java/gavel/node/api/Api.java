@@ -11,6 +11,7 @@ import gavel.node.port.Incoming;
 import gavel.node.port.ReadBudget;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Overload;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
@@ -100,6 +101,11 @@ public final class Api implements AutoCloseable {
                 get(Urls.CONNECTION, connection::challenge).openTo(ANYONE),
                 post(Urls.CONNECTION, connection::prove).openTo(ANYONE),
                 get(Urls.STATUS, auctions::status).openTo(ANYONE),
+                get(
+                                Urls.MOVES,
+                                request -> request.reply(
+                                        new Replies.Moves(validator.moves().all())))
+                        .openTo(ANYONE),
                 get(Urls.account(":account"), accounts::account).openTo(ACCOUNT),
                 get(Urls.ACCOUNTS, accounts::accounts),
                 post(Urls.ORDERS, new OrderRoute(backend, metrics)::order).openTo(ANYONE),

@@ -8,6 +8,7 @@ import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.field.Fields;
 import gavel.node.peer.Network;
+import gavel.protocol.Address;
 import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -114,6 +115,21 @@ public final class ProcessHost implements Host {
         if (message instanceof LaneMessage.Tick) {
             network.flush();
         }
+    }
+
+    @Override
+    public Address address() {
+        return network.address();
+    }
+
+    @Override
+    public void route(Peer peer, Address address) {
+        network.route(peer, address);
+    }
+
+    @Override
+    public void sendAt(Peer peer, Address address, Message message) {
+        network.sendAt(peer, address, message, message.bulk());
     }
 
     @Override

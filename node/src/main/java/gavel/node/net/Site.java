@@ -2,6 +2,7 @@ package gavel.node.net;
 
 import gavel.core.host.Peer;
 import gavel.node.Release;
+import gavel.protocol.Address;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import io.netty.util.NetUtil;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One process's place in a roster.
  *
+ * @param address this machine's
  * @param purpose the cluster or ceremony that both ends of a connection must be in
  * @param listen the local address to listen on, if not the default
  * @param logs where what happens here is told
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public record Site(
         Roster roster,
         Peer self,
+        Address address,
         TlsIdentity tls,
         Digest purpose,
         Optional<String> listen,
@@ -31,7 +34,7 @@ public record Site(
         SocketWatcher watcher) {
     public Site(
             Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen, ILoggerFactory logs) {
-        this(roster, self, tls, purpose, listen, logs, Release.PROTOCOL, SocketWatcher.NONE);
+        this(roster, self, Address.LISTED, tls, purpose, listen, logs, Release.PROTOCOL, SocketWatcher.NONE);
     }
 
     public Site(Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen) {
@@ -39,19 +42,24 @@ public record Site(
     }
 
     public Site watchedBy(SocketWatcher other) {
-        return new Site(roster, self, tls, purpose, listen, logs, protocol, other);
+        return new Site(roster, self, address, tls, purpose, listen, logs, protocol, other);
     }
 
     public Site speaking(int other) {
-        return new Site(roster, self, tls, purpose, listen, logs, other, watcher);
+        return new Site(roster, self, address, tls, purpose, listen, logs, other, watcher);
+    }
+
+    public Site at(Address other) {
+        return new Site(roster, self, other, tls, purpose, listen, logs, protocol, watcher);
     }
 
     public Logger log(Class<?> writer) {
         return logs.getLogger(writer.getName());
     }
 
+    /** Where this machine listens, or where the roster has another process. */
     public Roster.Endpoint endpoint(Peer peer) {
-        return roster.member(peer.validator()).endpoints().get(peer.shard());
+        return (peer.equals(self) ? address : Address.LISTED).in(roster, peer.validator(), peer.shard());
     }
 
     /** By default every interface, unless the roster itself keeps this process on the loopback. */

@@ -3,6 +3,7 @@ package gavel.node.peer;
 import gavel.core.host.Peer;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
+import gavel.protocol.Address;
 import gavel.protocol.file.PinnedTrust;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -23,15 +24,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a connection: the TLS handshake, which says which validator the other end is, and then a hello each way,
- * which says which of its processes, and what protocol it speaks. If they agree, a {@link Connection} takes over.
+ * which says which of its processes, on which machine, and what protocol it speaks. If they agree, a {@link Connection} takes over.
  */
 public final class Greeting extends ByteToMessageDecoder {
     /** Long, because a whole cluster may be starting on one small machine. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);
 
     /** Every release puts its protocol first. Some read on to {@code oldest} before they say why they refuse it. */
-    public record Hello(int protocol, Digest purpose, int shard, boolean bulk, int oldest) {
-        static final int SIZE = 4 + Digest.SIZE + 4 + 1 + 4;
+    public record Hello(int protocol, Digest purpose, int shard, boolean bulk, int oldest, byte[] address) {
+        /** With the count of the address's bytes, but without those. */
+        static final int SIZE = 4 + Digest.SIZE + 4 + 1 + 4 + 4;
+
+        static final int LONGEST_ADDRESS = 512;
     }
 
     private final Site site;
@@ -65,8 +69,13 @@ public final class Greeting extends ByteToMessageDecoder {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            Hello hello =
-                    new Hello(site.protocol(), site.purpose(), site.self().shard(), isBulkAttempt(), site.protocol());
+            Hello hello = new Hello(
+                    site.protocol(),
+                    site.purpose(),
+                    site.self().shard(),
+                    isBulkAttempt(),
+                    site.protocol(),
+                    Wire.encode(site.address()));
             var _ = context.writeAndFlush(Unpooled.wrappedBuffer(Wire.encode(hello)));
         }
         super.userEventTriggered(context, event);
@@ -77,11 +86,12 @@ public final class Greeting extends ByteToMessageDecoder {
         if (failed) {
             in.skipBytes(in.readableBytes());
         } else if (!ended && hasHello(in)) {
-            Hello hello = Wire.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(Hello.SIZE)));
+            Hello hello = Wire.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(helloBytes(in))));
             Peer peer = new Peer(validator(context), hello.shard());
-            check(hello, peer);
+            Address address = Wire.decode(Address.class, hello.address());
+            check(hello, peer, address);
             ended = true;
-            Link link = attempt != null ? attempt.link() : sockets.link(peer, hello.bulk());
+            Link link = attempt != null ? attempt.link() : sockets.link(new Link.Route(peer, address, hello.bulk()));
             if (attempt != null) {
                 attempt.succeeded();
             }
@@ -138,17 +148,23 @@ public final class Greeting extends ByteToMessageDecoder {
                     .formatted(
                             offered, site.protocol(), offered < site.protocol() ? "that validator" : "this validator"));
         }
-        return in.readableBytes() >= Hello.SIZE;
+        return in.readableBytes() >= Hello.SIZE && in.readableBytes() >= helloBytes(in);
     }
 
-    private void check(Hello hello, Peer peer) throws ProtocolException {
+    private static int helloBytes(ByteBuf in) {
+        return Hello.SIZE
+                + Math.clamp(in.getInt(in.readerIndex() + Hello.SIZE - Integer.BYTES), 0, Hello.LONGEST_ADDRESS);
+    }
+
+    /** A machine that was dialled may call its address otherwise, since a cluster file can be brought up to date with a move. */
+    private void check(Hello hello, Peer peer, Address address) throws ProtocolException {
         if (!hello.purpose().equals(site.purpose())) {
             throw new ProtocolException("it is in another cluster or ceremony");
         }
         boolean expected = attempt != null
                 ? peer.equals(attempt.link().peer())
-                : peer.shard() >= 0 && peer.shard() < site.roster().shards() && !peer.equals(site.self());
-        if (!expected) {
+                : peer.shard() >= 0 && peer.shard() < site.roster().shards();
+        if (!expected || (peer.equals(site.self()) && address.equals(site.address()))) {
             throw new ProtocolException("validator " + peer + " is at its address");
         }
     }

@@ -2,6 +2,7 @@ package gavel.node.peer;
 
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
+import gavel.protocol.Address;
 import gavel.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +55,12 @@ final class Link {
             Function<ByteBuffer, Inbox.Delivery> decoder,
             Runnable renewed) {}
 
+    record Route(Peer peer, Address address, boolean bulk) {}
+
     private final Logger log;
     private final Peer peer;
+    private final Address address;
+    private final BooleanSupplier mayDial;
     private final boolean bulk;
     private final LinkThread thread;
     private final Traffic traffic;
@@ -71,13 +77,17 @@ final class Link {
     private long expectedNumber;
     private int checksUnconfirmed;
     private long checksSinceFrame;
+    private boolean forgotten;
     private boolean renewalDue;
     private boolean renewedSinceCheck;
 
-    Link(Peer peer, boolean bulk, Sockets sockets, Traffic traffic, Receiver receiver) {
+    /** @param mayDial false while the other end is a guest, which does not run its process and has to dial for itself */
+    Link(Route route, BooleanSupplier mayDial, Sockets sockets, Traffic traffic, Receiver receiver) {
         this.log = sockets.site().log(Link.class);
-        this.peer = peer;
-        this.bulk = bulk;
+        this.peer = route.peer();
+        this.address = route.address();
+        this.mayDial = mayDial;
+        this.bulk = route.bulk();
         this.thread = sockets.thread(bulk);
         this.traffic = traffic;
         this.receiver = receiver;
@@ -87,6 +97,10 @@ final class Link {
 
     Peer peer() {
         return peer;
+    }
+
+    Address address() {
+        return address;
     }
 
     boolean bulk() {
@@ -135,14 +149,25 @@ final class Link {
         if (!connections.isEmpty()) {
             connections.getLast().write();
         } else if (outbox.bytes() > 0) {
-            redialler.dial();
+            dial();
         }
     }
 
     void dial() {
-        if (connections.isEmpty()) {
-            redialler.dial();
+        if (!connections.isEmpty()) {
+            return;
         }
+        if (!forgotten && mayDial.getAsBoolean()) {
+            redialler.dial();
+        } else {
+            outbox.dropAll();
+        }
+    }
+
+    /** Ends it for good. */
+    void forget() {
+        forgotten = true;
+        List.copyOf(connections).forEach(connection -> connection.close("it is not on that machine"));
     }
 
     void check() {
@@ -176,6 +201,10 @@ final class Link {
 
     void connected(Connection connection) {
         connections.add(connection);
+        if (forgotten) {
+            forget();
+            return;
+        }
         if (connections.size() > 2) {
             connections.getFirst().close("a newer connection has replaced it");
         }

@@ -3,6 +3,8 @@ package gavel.node.peer;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.node.net.Site;
+import gavel.node.peer.Link.Route;
+import gavel.protocol.Address;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.io.IOException;
@@ -18,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,14 @@ public final class Network<M> implements AutoCloseable {
     /** A process that cannot keep up with the ticks must still hear the log, which queues behind them. */
     private static final Duration STALE_AFTER = Duration.ofSeconds(1);
 
-    private record Route(Peer peer, boolean bulk) {}
+    /** For each validator, the links to machines that do not run their process. A liar could name any number of those. */
+    private static final int MOST_GUESTS = 16;
+
+    /** Where messages go. */
+    public interface Receiver<M> {
+        /** @param at the sender's machine, by its own word */
+        void accept(Peer from, Address at, M message);
+    }
 
     private record Source(int validator, boolean bulk) {}
 
@@ -57,8 +66,10 @@ public final class Network<M> implements AutoCloseable {
     private final Site site;
     private final Executor receiverThread;
     private final Executor bulkTurns;
-    private final BiConsumer<Peer, M> receiver;
-    private final Consumer<Peer> renewed;
+    private final Receiver<M> receiver;
+    private final BiConsumer<Peer, Address> renewed;
+    private final Map<Peer, Address> moved = new ConcurrentHashMap<>();
+    private final List<Route> guests = new ArrayList<>();
     private final Traffic traffic = new Traffic();
     private final Sockets sockets;
     private final HeavyFrames heavy;
@@ -69,7 +80,7 @@ public final class Network<M> implements AutoCloseable {
 
     /** The receiver runs on {@code receiverThread}, which the peers get in turns. */
     public Network(Class<M> type, Site site, Executor receiverThread, BiConsumer<Peer, M> receiver) {
-        this(type, site, receiverThread, receiver, _ -> {});
+        this(type, site, receiverThread, (from, _, message) -> receiver.accept(from, message), (_, _) -> {});
     }
 
     /**
@@ -77,7 +88,11 @@ public final class Network<M> implements AutoCloseable {
      *     them now: its link has a new connection, or has room again after dropping some
      */
     public Network(
-            Class<M> type, Site site, Executor receiverThread, BiConsumer<Peer, M> receiver, Consumer<Peer> renewed) {
+            Class<M> type,
+            Site site,
+            Executor receiverThread,
+            Receiver<M> receiver,
+            BiConsumer<Peer, Address> renewed) {
         this.type = type;
         this.site = site;
         this.receiverThread = receiverThread;
@@ -101,10 +116,32 @@ public final class Network<M> implements AutoCloseable {
 
     /** Queues a message until the next {@link #flush}. It is encoded once, however many get it. */
     public void send(List<Peer> to, M message, boolean bulk) {
+        send(to, this::address, message, bulk);
+    }
+
+    /** The same for one machine, which need not be the one that runs the process. */
+    public void sendAt(Peer peer, Address address, M message, boolean bulk) {
+        send(List.of(peer), _ -> address, message, bulk);
+    }
+
+    /** From now on {@link #send} reaches the peer there. */
+    public synchronized void route(Peer peer, Address address) {
+        Address before = address(peer);
+        moved.put(peer, address);
+        guests.removeIf(guest -> guest.peer().equals(peer) && guest.address().equals(address));
+        if (!before.equals(address)) {
+            site.log(Network.class).info("validator {} has moved to {}", peer, address);
+            forget(new Route(peer, before, false));
+            forget(new Route(peer, before, true));
+        }
+    }
+
+    private void send(List<Peer> to, Function<Peer, Address> at, M message, boolean bulk) {
         byte[] frame = null;
         for (Peer peer : to) {
-            if (peer.equals(site.self())) {
-                receiverThread.execute(() -> receiver.accept(peer, message));
+            Address address = at.apply(peer);
+            if (peer.equals(site.self()) && address.equals(site.address())) {
+                receiverThread.execute(() -> receiver.accept(peer, address, message));
                 continue;
             }
             frame = frame == null ? Wire.encode(type, message) : frame;
@@ -113,7 +150,7 @@ public final class Network<M> implements AutoCloseable {
                 site.log(Network.class).error("A message of {} bytes for {} is too long to send.", frame.length, peer);
                 continue;
             }
-            Link link = link(peer, bulk || frame.length > Link.longestFrame(false));
+            Link link = link(new Route(peer, address, bulk || frame.length > Link.longestFrame(false)));
             if (link.offer(frame)) {
                 unflushed.add(link);
             }
@@ -147,7 +184,12 @@ public final class Network<M> implements AutoCloseable {
 
     /** Why there is no connection to a peer, if there is none and that is known. */
     public Optional<String> problem(Peer peer) {
-        return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::problem);
+        return Optional.ofNullable(links.get(new Route(peer, address(peer), false)))
+                .flatMap(Link::problem);
+    }
+
+    public Address address() {
+        return site.address();
     }
 
     public int protocol() {
@@ -167,18 +209,48 @@ public final class Network<M> implements AutoCloseable {
         sockets.close();
     }
 
-    private Link link(Peer peer, boolean bulk) {
-        return links.computeIfAbsent(new Route(peer, bulk), _ -> {
+    private Address address(Peer peer) {
+        return peer.equals(site.self()) ? site.address() : moved.getOrDefault(peer, Address.LISTED);
+    }
+
+    private void forget(Route route) {
+        Link link = links.remove(route);
+        if (link != null) {
+            link.thread().execute(link::forget);
+        }
+    }
+
+    private Link link(Route route) {
+        Link link = links.get(route);
+        return link != null ? link : newLink(route);
+    }
+
+    private synchronized Link newLink(Route route) {
+        Peer peer = route.peer();
+        boolean bulk = route.bulk();
+        if (!route.address().equals(address(peer)) && !guests.contains(route)) {
+            List<Route> others = guests.stream()
+                    .filter(guest -> guest.peer().validator() == peer.validator())
+                    .toList();
+            if (others.size() == MOST_GUESTS) {
+                guests.remove(others.getFirst());
+                forget(others.getFirst());
+            }
+            guests.add(route);
+        }
+        return links.computeIfAbsent(route, _ -> {
             // By validator, not by process: a dishonest one could claim to be every shard.
             Inbox inbox = inboxes.computeIfAbsent(
                     new Source(peer.validator(), bulk), _ -> new Inbox(bulk ? bulkTurns : receiverThread));
-            Runnable onRenewal = bulk ? () -> {} : () -> receiverThread.execute(() -> renewed.accept(peer));
+            Runnable onRenewal =
+                    bulk ? () -> {} : () -> receiverThread.execute(() -> renewed.accept(peer, route.address()));
             return new Link(
-                    peer,
-                    bulk,
+                    route,
+                    () -> peer.equals(site.self()) || route.address().equals(address(peer)),
                     sockets,
                     traffic,
-                    new Link.Receiver(inbox, heavy, this::weigh, frame -> delivery(peer, frame), onRenewal));
+                    new Link.Receiver(
+                            inbox, heavy, this::weigh, frame -> delivery(peer, route.address(), frame), onRenewal));
         });
     }
 
@@ -190,21 +262,21 @@ public final class Network<M> implements AutoCloseable {
         return (int) bytes;
     }
 
-    private Inbox.Delivery delivery(Peer from, ByteBuffer frame) {
+    private Inbox.Delivery delivery(Peer from, Address at, ByteBuffer frame) {
         M message = Wire.decode(type, frame);
         long staleNs = System.nanoTime() + STALE_AFTER.toNanos();
         return done -> {
             Handling begun = new Handling(done);
             if (!(message instanceof Message it && it.perishable())) {
                 handling = begun;
-                receiver.accept(from, message);
+                receiver.accept(from, at, message);
                 handling = null;
             } else if (System.nanoTime() - staleNs > 0) {
                 traffic.dropped.increment();
             } else {
                 // A tick is not held. The work that it sets off is on batches, which have their own room, and votes
                 // must not wait for it.
-                receiver.accept(from, message);
+                receiver.accept(from, at, message);
             }
             begun.letGo();
         };

@@ -1,7 +1,6 @@
 package gavel.node.peer;
 
 import gavel.client.net.Addresses;
-import gavel.core.host.Peer;
 import gavel.node.net.ReceiveWindow;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
@@ -35,7 +34,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ final class Sockets implements AutoCloseable {
     private static final int MAX_STRANGERS = 256;
 
     private final Site site;
-    private final BiFunction<Peer, Boolean, Link> links;
+    private final Function<Link.Route, Link> links;
     /** It also has each accepted connection until the hello says what that is for. */
     private final LinkThread prompt = new LinkThread("peers");
 
@@ -59,7 +58,7 @@ final class Sockets implements AutoCloseable {
     /** Closed by hand: an event loop that shuts down while busy can leave its channels open, and the port taken. */
     private final ChannelGroup channels = new DefaultChannelGroup(prompt.loop(), true);
 
-    Sockets(Site site, BiFunction<Peer, Boolean, Link> links) {
+    Sockets(Site site, Function<Link.Route, Link> links) {
         this.site = site;
         this.links = links;
         var keys = site.tls().keyManagers();
@@ -119,7 +118,8 @@ final class Sockets implements AutoCloseable {
         if (link.thread().isClosed()) {
             return;
         }
-        Roster.Endpoint endpoint = site.endpoint(link.peer());
+        Roster.Endpoint endpoint = link.address()
+                .in(site.roster(), link.peer().validator(), link.peer().shard());
         var _ = addresses
                 .connect(
                         endpoint.host(),
@@ -139,8 +139,8 @@ final class Sockets implements AutoCloseable {
                         link.thread());
     }
 
-    Link link(Peer peer, boolean bulk) {
-        return links.apply(peer, bulk);
+    Link link(Link.Route route) {
+        return links.apply(route);
     }
 
     /** Moves a connection to its link's thread, and runs {@code then} there unless it has closed. */
@@ -149,7 +149,7 @@ final class Sockets implements AutoCloseable {
             strangers.remove(channel);
         } else if (link.peer().shard() == site.self().shard()) {
             // Inside a shard the first bulk message is often the one that results wait for, so its link is made ahead.
-            bulk.execute(link(link.peer(), true)::dial);
+            bulk.execute(link(new Link.Route(link.peer(), link.address(), true))::dial);
         }
         if (link.thread().loop().inEventLoop()) {
             then.run();

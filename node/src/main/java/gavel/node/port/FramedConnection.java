@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.client.net.Frames;
 import gavel.client.net.Tls;
+import gavel.protocol.Move;
+import gavel.protocol.api.Replies;
+import gavel.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -15,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class FramedConnection extends ByteToMessageDecoder {
     private static final byte[] NOTHING = {};
 
+    /** A liar can move as often as it likes. */
+    private static final long BETWEEN_MOVES_NS = 1_000_000_000;
+
     /** What a request holds while it waits, beside the text of its head. */
     private static final int REQUEST_BYTES = 1 << 10;
 
     private final Caller caller;
     private final Consumer<Incoming> routes;
     private final Quota heldBytes;
+    private final Supplier<List<Move>> moves;
     private final Peak peak;
     private final ReplyQueue replies;
     private final Set<Charge> unanswered = new HashSet<>(2);
@@ -39,8 +47,16 @@ final class FramedConnection extends ByteToMessageDecoder {
     private @Nullable Request arriving;
 
     private int bytesToCome;
+    private List<Move> toldMoves = List.of();
+    private long movesDueNs = System.nanoTime();
 
-    FramedConnection(Caller caller, Consumer<Incoming> routes, Quota heldBytes, EventLoopGroup knownLoops) {
+    FramedConnection(
+            Caller caller,
+            Consumer<Incoming> routes,
+            Quota heldBytes,
+            EventLoopGroup knownLoops,
+            Supplier<List<Move>> moves) {
+        this.moves = moves;
         this.caller = caller;
         this.routes = routes;
         this.heldBytes = heldBytes;
@@ -103,6 +119,18 @@ final class FramedConnection extends ByteToMessageDecoder {
             request.reply(NOTHING);
         } else {
             routes.accept(request);
+        }
+    }
+
+    /** The news goes with a reply, so it costs no packet, and nothing at all while nothing has moved. */
+    private void tellMoves() {
+        List<Move> known = moves.get();
+        if (!known.equals(toldMoves) && System.nanoTime() - movesDueNs >= 0) {
+            toldMoves = known;
+            movesDueNs = System.nanoTime() + BETWEEN_MOVES_NS;
+            byte[] body = Wire.encode(new Replies.Moves(known));
+            replies.add(
+                    new Frames.ReplyHead(Frames.MOVES_ID, body.length, Frames.MOVES, false).bytes(), body, body.length);
         }
     }
 
@@ -241,6 +269,7 @@ final class FramedConnection extends ByteToMessageDecoder {
 
         private void end(int status, byte[] body, int ownBytes) {
             if (finish()) {
+                tellMoves();
                 replies.add(
                         new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum).bytes(), body, ownBytes);
             }

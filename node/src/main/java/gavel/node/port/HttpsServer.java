@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import gavel.client.net.Frames;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
+import gavel.protocol.Move;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -18,6 +19,7 @@ import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -88,6 +90,7 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     private final Site site;
+    private volatile Supplier<List<Move>> moves = List::of;
     private final ReadBudget budget = new ReadBudget();
     private final Quota unfinished;
     private final Quota heldBytes;
@@ -161,6 +164,11 @@ public final class HttpsServer implements AutoCloseable {
                         takenBytes.getAsLong(), Runtime.getRuntime().maxMemory())));
     }
 
+    /** Before {@link #listen}: clients that speak in frames are told these, and again when they change. */
+    public void announce(Supplier<List<Move>> inThisShard) {
+        moves = inThisShard;
+    }
+
     /** Handshakes and strangers draw on it, and so should every route that reads. */
     public ReadBudget budget() {
         return budget;
@@ -199,7 +207,7 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     private FramedConnection framed(Caller caller) {
-        return new FramedConnection(caller, framedRoutes, heldBytes, knownLoops);
+        return new FramedConnection(caller, framedRoutes, heldBytes, knownLoops, moves);
     }
 
     /** Vert.x gets each connection with its TLS already done, and tells the versions of HTTP apart by their first bytes. */

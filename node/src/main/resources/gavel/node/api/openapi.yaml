@@ -11,7 +11,7 @@ info:
     times are nanoseconds since 1970 as text. Errors follow RFC 9457.
 
     Trust no single validator. Verify what has a certificate against the cluster file, and believe anything else only
-    from 2q - n validators. A process that has not finished recovery answers only `/v1/status`, `/v1/cancellations`, listings, reads with `recovering` and this file. A read of
+    from 2q - n validators. A process that has not finished recovery answers only `/v1/status`, `/v1/moves`, `/v1/cancellations`, listings, reads with `recovering` and this file. A read of
     auctions or accounts reflects every order that was confirmed before it. A process that is cut off from a quorum waits a
     second and answers from the log as it last had it, with the header `gavel-without-quorum: true`.
 paths:
@@ -34,6 +34,17 @@ paths:
           description: Its own word.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/moves:
+    get:
+      operationId: moves
+      summary: The processes that are not at the cluster file's addresses
+      responses:
+        "200":
+          description: The latest move of each that this process knows, signed by the validator that moved.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Moves"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/connection:
@@ -883,6 +894,11 @@ components:
       required: [nonce]
       properties:
         nonce: {$ref: "#/components/schemas/Digest"}
+    Address:
+      type: object
+      required: []
+      properties:
+        endpoint: {$ref: "#/components/schemas/Roster.Endpoint"}
     Answers:
       type: object
       required: [certificates, answers]
@@ -1678,6 +1694,15 @@ components:
         siblings: {type: array, items: {$ref: "#/components/schemas/Digest"}}
     Money:
       {type: string, pattern: '^[0-9]+\.[0-9]{2}$'}
+    Move:
+      type: object
+      required: [validator, shard, count, address, signature]
+      properties:
+        validator: {type: integer}
+        shard: {type: integer}
+        count: {type: integer}
+        address: {$ref: "#/components/schemas/Address"}
+        signature: {$ref: "#/components/schemas/Signature"}
     Offer:
       type: object
       required: [slot, account, amount, rank]
@@ -2102,6 +2127,11 @@ components:
       required: []
       properties:
         commit: {$ref: "#/components/schemas/Commit"}
+    Replies.Moves:
+      type: object
+      required: [moves]
+      properties:
+        moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
     Replies.OwnEntries:
       type: object
       required: [clockNs, hasLines, keys, sums, entries, more]

@@ -348,8 +348,12 @@ class NetworkTest {
     }
 
     private Network<Note> start(Site site, Executor thread) throws IOException {
-        var network =
-                new Network<>(Note.class, site, thread, (from, note) -> heard.add(new Heard(from, note)), renewed::add);
+        var network = new Network<>(
+                Note.class,
+                site,
+                thread,
+                (from, _, note) -> heard.add(new Heard(from, note)),
+                (peer, _) -> renewed.add(peer));
         networks.add(network);
         network.listen();
         return network;

@@ -2,6 +2,7 @@ package gavel.protocol.api;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Edition;
+import gavel.protocol.Move;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.Account;
@@ -42,6 +43,8 @@ public final class Replies {
                     all.subList(Math.min(from, end), end), Optional.of(end).filter(next -> next < all.size()));
         }
     }
+
+    public record Moves(List<Move> moves) {}
 
     public record Balances(List<Balance> balances, Optional<Integer> next) {}
 

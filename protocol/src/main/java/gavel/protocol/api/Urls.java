@@ -29,6 +29,7 @@ public final class Urls {
     public static final String NOTICE_HEADER = "gavel-notice";
 
     public static final String STATUS = "/v1/status";
+    public static final String MOVES = "/v1/moves";
     public static final String ROLL = "/v1/roll";
     public static final String WATCH = "/v1/watch";
     public static final String UNWATCH = "/v1/unwatch";

@@ -2,8 +2,11 @@ package gavel.rehearsal.lies;
 
 import gavel.core.host.Host;
 import gavel.core.host.Meter;
+import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
+import gavel.core.message.Message;
+import gavel.protocol.Address;
 import gavel.protocol.Edition;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -32,6 +35,21 @@ public abstract class ForwardingHost implements Host {
     @Override
     public void afterAbout(Duration delay, Runnable action) {
         host.afterAbout(delay, action);
+    }
+
+    @Override
+    public Address address() {
+        return host.address();
+    }
+
+    @Override
+    public void route(Peer peer, Address address) {
+        host.route(peer, address);
+    }
+
+    @Override
+    public void sendAt(Peer peer, Address address, Message message) {
+        host.sendAt(peer, address, message);
     }
 
     @Override

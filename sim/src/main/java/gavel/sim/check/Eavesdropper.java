@@ -54,7 +54,7 @@ final class Eavesdropper {
 
     private final Keys keys;
     private final Set<Integer> liars;
-    private final Map<Peer, Machine> machines = new HashMap<>();
+    private final Map<Peer, Set<Machine>> machines = new HashMap<>();
     private final Needles<Consumer<Machine>> needles = new Needles<>();
     private final Map<Digest, AuctionWatch> auctions = new HashMap<>();
     private final Map<AuctionWatch, Set<Element>> openable = new HashMap<>();
@@ -110,7 +110,7 @@ final class Eavesdropper {
     }
 
     void sent(Machine honest, Message message, byte[] bytes) {
-        machines.putIfAbsent(honest.peer(), honest);
+        machines.computeIfAbsent(honest.peer(), _ -> new HashSet<>()).add(honest);
         if (message instanceof LogMessage) {
             Records.find(message, Command.Publish.class).stream()
                     .map(Command.Publish::copies)
@@ -228,13 +228,10 @@ final class Eavesdropper {
     private void requireClosed(Machine sender, AuctionWatch auction, int maker, String what) {
         SEALED_UNTIL_THE_CLOSE_ENTRY.require(
                 auction.isClosed(), () -> sender + " sent " + what + " with no close entry for " + auction.sale());
-        IntPredicate isPast = validator -> {
-            Machine machine = machines.get(new Peer(validator, sender.peer().shard()));
-            return liars.contains(validator)
-                    || (machine != null
-                            && machine.latestWallNs()
-                                    >= auction.sale().listing().closeNs());
-        };
+        IntPredicate isPast = validator -> liars.contains(validator)
+                || machines.getOrDefault(new Peer(validator, sender.peer().shard()), Set.of()).stream()
+                        .anyMatch(machine -> machine.latestWallNs()
+                                >= auction.sale().listing().closeNs());
         Cluster cluster = keys.cluster();
         SEALED_UNTIL_THE_CLOSE_ENTRY.require(
                 maker == KEY

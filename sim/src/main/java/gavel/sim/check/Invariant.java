@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 public enum Invariant {
     /** No two batches at one place in a lane ever have the votes for a certificate, collected or not. */
     ONE_CERTIFICATE_PER_PLACE,
+    /** No two starts of a validator's process vote under one boot number, and a machine that was taken over votes again only if told to. */
+    ONE_PROCESS_COUNTS,
+
     /** When a lost disk is called refilled, each batch that can have a certificate is as widely stored as it was. */
     CERTIFIED_STAYS_STORED,
     /** Every cut that could be made has every batch that could be firm, and every receipt at its rank or an earlier one. */

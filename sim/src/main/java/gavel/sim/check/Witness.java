@@ -38,6 +38,7 @@ public final class Witness implements Network.Tap {
     private final RulesWatch rules;
     private final LogWatch log;
     private final Eavesdropper eavesdropper;
+    private final BootWatch boots = new BootWatch();
     private final OpenerWatch openers = new OpenerWatch();
 
     /** @param liars the validators that are dishonest at any time in the day */
@@ -129,9 +130,15 @@ public final class Witness implements Network.Tap {
                 shard.stream().filter(this::isHonest).toList());
     }
 
+    /** Its administrator has told the machine to take its process over. */
+    public void allowed(Machine machine) {
+        boots.allowed(machine);
+    }
+
     /** After each event on a machine. */
     public void inspect(Machine machine, Validator validator) {
         if (isHonest(machine)) {
+            boots.inspect(machine, validator.self(), agenda.nowNs());
             log.inspect(machine, validator);
         }
     }

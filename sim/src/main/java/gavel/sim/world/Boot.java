@@ -6,13 +6,16 @@ import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
 import gavel.core.message.Message;
+import gavel.protocol.Address;
 import gavel.protocol.Edition;
 import gavel.sim.world.Machine.Program;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,6 +39,7 @@ final class Boot implements Host, Store {
     private final int workers;
     private final long monotonicOriginNs;
     private final Deque<Runnable> backlog = new ArrayDeque<>();
+    private final Map<Peer, Address> routes = new HashMap<>();
     private List<Runnable> awaitingSync = new ArrayList<>();
     private long busyUntilNs;
     private int steps;
@@ -49,6 +53,7 @@ final class Boot implements Host, Store {
     Boot(Machine machine) {
         this.machine = machine;
         this.agenda = machine.agenda;
+        routes.put(machine.peer(), machine.address());
         this.disk = machine.disk();
         this.secrets = machine.dice.fork();
         this.workers = machine.dice.between(1, 4);
@@ -81,8 +86,8 @@ final class Boot implements Host, Store {
         drainSoon();
     }
 
-    void receive(Peer from, Message message) {
-        run(() -> program().ifPresent(running -> running.inbox().accept(from, message)));
+    void receive(Machine from, Message message) {
+        run(() -> program().ifPresent(running -> running.inbox().accept(from.peer(), from.address(), message)));
     }
 
     /** Runs one event on the core's thread. */
@@ -159,7 +164,23 @@ final class Boot implements Host, Store {
     @Override
     public void send(List<Peer> to, Message message) {
         spend(1);
-        machine.send(to, message);
+        machine.send(to, peer -> routes.getOrDefault(peer, Address.LISTED), message);
+    }
+
+    @Override
+    public void sendAt(Peer peer, Address address, Message message) {
+        spend(1);
+        machine.send(List.of(peer), _ -> address, message);
+    }
+
+    @Override
+    public Address address() {
+        return machine.address();
+    }
+
+    @Override
+    public void route(Peer peer, Address address) {
+        routes.put(peer, address);
     }
 
     @Override

@@ -4,20 +4,27 @@ import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
+import gavel.protocol.Address;
 import gavel.protocol.Edition;
+import gavel.protocol.Roster;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One process's disk and clock, and the process itself while it runs. Every fault is safe to apply in any state. */
 public final class Machine {
-    /** A validator that has been loaded, and the way in for its peers' messages. */
-    public record Program(Validator validator, BiConsumer<Peer, Message> inbox) {}
+    /** The way in for peers' messages. */
+    public interface Inbox {
+        void accept(Peer from, Address at, Message message);
+    }
+
+    /** A validator that has been loaded. */
+    public record Program(Validator validator, Inbox inbox) {}
 
     /** What runs on the machines, and who watches them. */
     public interface Operator {
@@ -37,10 +44,12 @@ public final class Machine {
     final Dice dice;
     final Operator operator;
     private final Peer peer;
+    private final Address address;
     private final String name;
     private Disk disk;
     private final NavigableMap<Long, Long> clockAheadNsFrom = new TreeMap<>(Map.of(0L, 0L));
     private Edition release = Edition.NEWEST;
+    private boolean scrapped;
     private boolean diskFull;
     private long extraSyncNs;
     private long startedAtNs;
@@ -48,6 +57,19 @@ public final class Machine {
     private @Nullable Boot boot;
 
     public Machine(Peer peer, String name, Disk disk, Agenda agenda, Network network, Operator operator, Dice dice) {
+        this(peer, Address.LISTED, name, disk, agenda, network, operator, dice);
+    }
+
+    private Machine(
+            Peer peer,
+            Address address,
+            String name,
+            Disk disk,
+            Agenda agenda,
+            Network network,
+            Operator operator,
+            Dice dice) {
+        this.address = address;
         this.peer = peer;
         this.name = name;
         this.disk = disk;
@@ -60,6 +82,18 @@ public final class Machine {
 
     public Peer peer() {
         return peer;
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    /** Another machine for this one's process, with an empty disk, at an address of its own or at this one's. */
+    public Machine spare(String host, boolean sameAddress) {
+        Address at = sameAddress ? address : Address.of(new Roster.Endpoint(host, 1, 2));
+        Machine spare = new Machine(peer, at, peer + "@" + host, disk.blank(), agenda, network, operator, dice.fork());
+        spare.release = release;
+        return spare;
     }
 
     public Disk disk() {
@@ -108,7 +142,7 @@ public final class Machine {
     }
 
     public void start() {
-        if (boot == null) {
+        if (boot == null && !scrapped) {
             startedAtNs = agenda.nowNs();
             boot = new Boot(this);
             boot.begin();
@@ -122,6 +156,12 @@ public final class Machine {
             boot = null;
             disk.losePower(dice);
         }
+    }
+
+    /** Crashes, and never starts again. */
+    public void scrap() {
+        crash();
+        scrapped = true;
     }
 
     public void pause() {
@@ -199,10 +239,11 @@ public final class Machine {
         return diskFull;
     }
 
-    void send(List<Peer> to, Message message) {
+    void send(List<Peer> to, Function<Peer, Address> at, Message message) {
         network.send(
                 this,
                 to,
+                at,
                 message instanceof Message.Heartbeat beat && beat.backlogNs() < leastBacklogNs
                         ? new Message.Heartbeat(
                                 beat.wallNs(),
@@ -214,7 +255,7 @@ public final class Machine {
                         : message);
     }
 
-    void receive(Peer from, Message message) {
+    void receive(Machine from, Message message) {
         if (boot != null) {
             boot.receive(from, message);
         }
@@ -224,7 +265,7 @@ public final class Machine {
     void receiveOwn(Message message) {
         Boot sender = boot;
         if (sender != null) {
-            agenda.after(0, () -> sender.receive(peer, message));
+            agenda.after(0, () -> sender.receive(this, message));
         }
     }
 }

@@ -2,6 +2,7 @@ package gavel.sim.world;
 
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
+import gavel.protocol.Address;
 import gavel.sim.world.Agenda.Detail;
 import gavel.wire.Wire;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Carries messages between machines as bytes. It loses, delays, repeats and reorders them, but forges no sender. */
@@ -115,7 +117,7 @@ public final class Network {
         machines.computeIfAbsent(machine.peer(), _ -> new ArrayList<>()).add(machine);
     }
 
-    void send(Machine from, List<Peer> to, Message sent) {
+    void send(Machine from, List<Peer> to, Function<Peer, Address> at, Message sent) {
         byte[] bytes = Wire.encode(Message.class, sent);
         if (bytes.length > Message.MAX_BYTES) {
             throw new IllegalArgumentException("a message of " + bytes.length + " bytes");
@@ -129,12 +131,15 @@ public final class Network {
         }
         taps.forEach(tap -> tap.sent(from, to, message, bytes));
         for (Peer peer : to) {
-            if (peer.equals(from.peer())) {
+            Address address = at.apply(peer);
+            if (peer.equals(from.peer()) && address.equals(from.address())) {
                 from.receiveOwn(message);
             } else if (!machines.containsKey(peer)) {
                 throw new IllegalArgumentException("a message for " + peer + ", who is not in the cluster");
             } else {
-                machines.get(peer).forEach(machine -> carry(from, machine, message, bytes.length));
+                machines.get(peer).stream()
+                        .filter(machine -> machine.address().equals(address))
+                        .forEach(machine -> carry(from, machine, message, bytes.length));
             }
         }
     }
@@ -156,7 +161,7 @@ public final class Network {
                             + backlogNs.applyAsLong(from)
                             + backlogNs.applyAsLong(to)
                             + weather.vary(weather.messageNs(), dice),
-                    () -> to.receive(from.peer(), message));
+                    () -> to.receive(from, message));
         }
     }
 
