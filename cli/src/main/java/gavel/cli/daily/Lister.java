@@ -102,9 +102,13 @@ final class Lister {
                 log.trouble(day.name(), "waiting for " + stem + ".xml, .csv or .xlsx");
             } else if (files.size() > 1) {
                 log.trouble(day.name(), "not listed, since it has several files. Keep one of " + files);
-            } else if (isAtRest(files.getFirst())) {
+            } else if (!comesToRest(files.getFirst())) {
+                log.trouble(day.name(), "not listed yet, since " + files.getFirst() + " is still being written");
+            } else {
                 return list(day, files.getFirst());
             }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         } catch (RuntimeException | IOException e) {
             log.trouble(day.name(), "not listed: " + Errors.explain(e).getMessage());
         }
@@ -138,10 +142,14 @@ final class Lister {
         return true;
     }
 
-    /** A time in the future, as from a file server whose clock is ahead, counts as at rest. */
-    private static boolean isAtRest(Path file) throws IOException {
-        Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
-        return age.abs().compareTo(AT_REST) >= 0;
+    /** It watches a young file for a while. A time far in the future, as from a file server whose clock is ahead, counts as old. */
+    private static boolean comesToRest(Path file) throws IOException, InterruptedException {
+        FileTime modified = Files.getLastModifiedTime(file);
+        Duration age = Duration.between(modified.toInstant(), Instant.now());
+        if (age.abs().compareTo(AT_REST) < 0) {
+            Thread.sleep(age.isNegative() ? AT_REST : AT_REST.minus(age));
+        }
+        return Files.getLastModifiedTime(file).equals(modified);
     }
 
     /** A correction that comes after the listing must not go unnoticed, or capacity that is gone would be sold. */

@@ -47,8 +47,12 @@ final class Publisher {
 
     private static final int ID_DIGITS = 12;
 
-    /** A settled auction, with the name of its folders. */
-    record Job(String name, AuctionInfo auction) {}
+    /**
+     * A settled auction, with the name of its folders.
+     *
+     * @param followsCurtailment whether it publishes the auction once more, as its latest curtailment has left it
+     */
+    record Job(String name, AuctionInfo auction, boolean followsCurtailment) {}
 
     private record Setback(long retryAtNs, Duration pause) {}
 
@@ -80,11 +84,15 @@ final class Publisher {
                         ? auction.name()
                         : auction.name() + "@" + auction.id().toString().substring(0, ID_DIGITS);
                 boolean isOwn = name.equals(first.name()) || auction.closeNs() >= Times.toNs(first.close());
-                if (isOwn && !shelf.isDone(name)) {
-                    jobs.add(new Job(name, auction));
+                if (isOwn) {
+                    jobs.add(new Job(name, auction, false));
+                }
+                if (isOwn && curtailments(auction) > 0) {
+                    jobs.add(new Job(name + "+" + curtailments(auction), auction, true));
                 }
             }
         }
+        jobs.removeIf(job -> shelf.isDone(job.name()));
         jobs.sort(Comparator.comparingLong(job -> job.auction().closeNs()));
         return jobs;
     }
@@ -143,7 +151,9 @@ final class Publisher {
                     .orThrow();
             AwardFiles.write(day(id), Futures.await(client.reader().auction(id.toString())), draft.resolve("awards"));
         });
+        // Documents show the MW won, which no curtailment changes.
         boolean isDocumented = setup.eic().isEmpty()
+                || job.followsCurtailment()
                 || folder(job, DOCUMENTS, draft -> {
                     if (hasDocuments(id)) {
                         keyboard.giveWithKey(
@@ -203,7 +213,22 @@ final class Publisher {
             setbacks.remove(Map.entry(job.name(), kind));
             return true;
         }
-        return attempt(job, kind, () -> shelf.publish(kind, job.name(), work));
+        return attempt(job, kind, () -> shelf.publish(kind, job.name(), draft -> {
+            int before = curtailmentsNow(job);
+            work.fill(draft);
+            // Each command reads them anew, and a folder's files must agree with each other and with its name.
+            if (curtailmentsNow(job) != (job.followsCurtailment() ? curtailments(job.auction()) : before)) {
+                throw new Failure(Exit.UNAVAILABLE, "the auction was curtailed meanwhile");
+            }
+        }));
+    }
+
+    private int curtailmentsNow(Job job) {
+        return curtailments(Futures.await(client.reader().auction(job.auction().id().toString())));
+    }
+
+    private static int curtailments(AuctionInfo auction) {
+        return auction.capacity().curtailedAt().size();
     }
 
     private boolean attempt(Job job, String kind, Step step) {

@@ -170,8 +170,13 @@ final class Administrator implements AutoCloseable {
     /** Stops whatever runs, and starts these with clocks that show this time. The commands keep the real one. */
     void restartAt(Instant time, String... configs) throws Exception {
         stop(running.keySet().toArray(String[]::new));
-        clocksAhead = Instant.now().until(time);
+        moveClocksTo(time);
         start(configs);
+    }
+
+    /** For the processes that start from now on. */
+    void moveClocksTo(Instant time) {
+        clocksAhead = Instant.now().until(time);
     }
 
     /** From now on this process hears nothing about lanes, though it still sends its own and answers reads. */
