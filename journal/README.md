@@ -44,6 +44,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Clearing](clearing.md) | divisible lots in two passes, credit limits and sets |
 | [Confidential results](confidential-results.md) | salted rows, one nameless curve, and who may read what |
 | [The exchange's keys](exchange-keys.md) | rights go by the log's height, and nothing that a stolen key signs can put off its revocation |
+| [Regulators and hosts](regulators-and-hosts.md) | tables from an export, one wrapper for encrypted keys, and a confined unit |
 | [The daily calendar](daily-calendar.md) | each round does what the cluster and the folders lack, so nothing has to be remembered |
 | [The standard documents](standard-documents.md) | a lot's name follows from its areas and time, so documents need nothing of the ledger |
 | [Capacity changes](capacity-changes.md) | amendments go by when they were signed, and a curtailment brings its own proof of the charges |

@@ -363,3 +363,8 @@ The first forms of the two `SlowQuorumTest` cases were never committed. Those hi
 and after the changes to the ticks none of the 24 had a lane pass entries on. Four of the first 60 days do, and two of those are among the 40. Every demand stays, and those that count grow with the days.
 
 A second reader found it stricter on invariants, and slightly looser on reach, which now has 40 chances. It saw no hidden failure, and suspects that skipping lagging helpers (9d48c3e1) made the path rarer.
+
+## The calendar in a lost quorum
+
+The first draft of `DailyRunFaultsTest.withoutAQuorumItSaysSoAndAfterwardsDoesEachThingOnce` expected `days_unlisted 0` from a command that has never heard a quorum. By design that command does not know, and leaves the metric out.
+The test now demands that it is absent, and that no listing is begun. No second reader has checked this yet.

@@ -39,9 +39,25 @@ Prometheus 2.42 saw all 12 alerts fire and end, with the rules' waits removed an
 | `--scale 0.1 --accounts 40000` | 150,000 | 27,534 | 0.4 s | 5.1 s | 10.0 s | 5.5 s | 1.6 GB |
 | `--scale 0.15 --accounts 70000` | 225,000 | 43,250 | 0.3 s | 6.3 s | 11.9 s | 7.6 s | 2.3 GB |
 
-So over 40,000 traders' awards take far less than the minute that was wanted, at 15% of the standard day's bids. The standard day itself and ten times that were not run, for lack of a free machine.
-If all of the step's time grew with the bids, the standard day's would be 42 s. It reads the rows twice, so taking the settlement from the awards' reading is the first thing to try if that proves slow.
+The next two ran once each on 32 cores at low priority, again beside their four validators and other work. About 11,000 bids of each did not get in.
+
+| options | rows | files of awards | public | settlement and awards, synced | evidence | audit | most memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none: the standard day | 1,488,801 | 39,980 | 0.3 s | 7.5 s | 9.7 s | 6.6 s | 5.9 GB |
+| `--accounts 400000` | 1,488,118 | 238,036 | 0.3 s | 27.9 s | 13.8 s | 10.9 s | 7.0 GB |
+
+So the standard day's awards take an eighth of the minute that was wanted, and the time grows mostly with the files. Ten times the bids was not run, since it needs several shards' machines.
+
+## After a curtailment
+
+Replacing a published folder would lose what a trader was told, and could not be done by one rename. So the Nth curtailment is one more job, `NAME+N`, with the same steps and marks. No auction's name can have a `+`.
+It costs a second export, which is what lets the audit check the refunds. If two curtailments come between rounds, only the later is published. A folder during whose making another came is thrown away.
+
+## A young file, a lost quorum and a handover
+
+`--once` passed over a file under 3 s old. Saying why would still have failed a job that copies a file and then runs the command, so a round now waits out the 3 s.
+`DailyRunFaultsTest` loses the quorum before a listing and across a close, and hands over with a day unpublished. Neither needed a change.
 
 ## Not built
 
-The awards are a CSV file for each trader, with no statement of its balance. Nothing is published again after a curtailment. There is no systemd unit for the command.
+The awards are a CSV file for each trader, with no statement of its balance. There is no systemd unit for the command.

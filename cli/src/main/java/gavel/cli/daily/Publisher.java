@@ -213,18 +213,22 @@ final class Publisher {
             setbacks.remove(Map.entry(job.name(), kind));
             return true;
         }
-        return attempt(job, kind, () -> shelf.publish(kind, job.name(), draft -> {
-            int before = curtailmentsNow(job);
-            work.fill(draft);
-            // Each command reads them anew, and a folder's files must agree with each other and with its name.
-            if (curtailmentsNow(job) != (job.followsCurtailment() ? curtailments(job.auction()) : before)) {
-                throw new Failure(Exit.UNAVAILABLE, "the auction was curtailed meanwhile");
-            }
-        }));
+        return attempt(
+                job,
+                kind,
+                () -> shelf.publish(kind, job.name(), draft -> {
+                    int before = curtailmentsNow(job);
+                    work.fill(draft);
+                    // Each command reads them anew, and a folder's files must agree with each other and with its name.
+                    if (curtailmentsNow(job) != (job.followsCurtailment() ? curtailments(job.auction()) : before)) {
+                        throw new Failure(Exit.UNAVAILABLE, "the auction was curtailed meanwhile");
+                    }
+                }));
     }
 
     private int curtailmentsNow(Job job) {
-        return curtailments(Futures.await(client.reader().auction(job.auction().id().toString())));
+        return curtailments(
+                Futures.await(client.reader().auction(job.auction().id().toString())));
     }
 
     private static int curtailments(AuctionInfo auction) {

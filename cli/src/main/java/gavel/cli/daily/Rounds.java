@@ -106,7 +106,9 @@ public final class Rounds {
                 Gauges.Kind.RESULT_OVERDUE_SECONDS,
                 secondsSinceClose(auctions.stream().filter(it -> !it.hasEnded()), now));
         gauges.set(
-                Gauges.Kind.UNFINISHED_SECONDS, secondsSinceClose(jobs.stream().filter(job -> !job.followsCurtailment()).map(Publisher.Job::auction), now));
+                Gauges.Kind.UNFINISHED_SECONDS,
+                secondsSinceClose(
+                        jobs.stream().filter(job -> !job.followsCurtailment()).map(Publisher.Job::auction), now));
         gauges.set(Gauges.Kind.STEPS_FAILING, publisher.failingSteps(jobs));
         gauges.set(
                 Gauges.Kind.AUDITS_FAILED,

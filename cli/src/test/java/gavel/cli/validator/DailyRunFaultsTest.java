@@ -2,9 +2,6 @@ package gavel.cli.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import gavel.protocol.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +10,9 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +37,10 @@ class DailyRunFaultsTest {
     @BeforeEach
     void start() throws Exception {
         admin = new Administrator(folder);
-        old = holdCeremony(1, "--name grid --exchange " + admin.ok("exchange create-key @exchange.key").strip());
+        old = holdCeremony(
+                1,
+                "--name grid --exchange "
+                        + admin.ok("exchange create-key @exchange.key").strip());
         goTo(0, "08:00", 1);
         Files.createDirectory(folder.resolve("inbox"));
         Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
@@ -92,8 +95,12 @@ class DailyRunFaultsTest {
         curtail(1);
         round(0);
         assertThat(awards(first + "+2")).contains(",10,90.00,1,81.00,");
-        assertThat(folder.resolve("out/public/" + first + "+2/results.csv")).content().contains("curtailed_to_mw");
-        assertThat(folder.resolve("out/audits/" + first + "+2.passed.json")).content().containsPattern("refunded\\W+81.00");
+        assertThat(folder.resolve("out/public/" + first + "+2/results.csv"))
+                .content()
+                .contains("curtailed_to_mw");
+        assertThat(folder.resolve("out/audits/" + first + "+2.passed.json"))
+                .content()
+                .containsPattern("refunded\\W+81.00");
     }
 
     @Test
@@ -108,14 +115,17 @@ class DailyRunFaultsTest {
         arrives(1);
         assertThat(round(2)).contains(first + ": done", "has handed over").doesNotContain("listing: begun");
         assertThat(awards(first.toString())).contains(",9.00,10,90.00,");
-        admin.ok("audit handover --key @exchange.key --chain %s --next-chain %s".formatted(chain(old), chain(next)) + cluster());
+        admin.ok("audit handover --key @exchange.key --chain %s --next-chain %s".formatted(chain(old), chain(next))
+                + cluster());
 
         epoch = 2;
         listAndBid(1);
         goTo(1, "11:00", 2);
         awaitResult(1);
         assertThat(round(0)).contains(first.plusDays(1) + ": done").doesNotContain(first + " ");
-        assertThat(folder.resolve("out/audits/" + first.plusDays(1) + ".passed.json")).content().containsPattern("verdict\\W+passed\"");
+        assertThat(folder.resolve("out/audits/" + first.plusDays(1) + ".passed.json"))
+                .content()
+                .containsPattern("verdict\\W+passed\"");
         assertThat(order("accounts --csv")).contains("anna,820.00,");
     }
 
@@ -124,7 +134,8 @@ class DailyRunFaultsTest {
         arrives(0);
         Path file = folder.resolve("inbox/" + first + ".csv");
         try (ScheduledExecutorService copier = Executors.newSingleThreadScheduledExecutor()) {
-            var _ = copier.scheduleWithFixedDelay(() -> file.toFile().setLastModified(System.currentTimeMillis()), 0, 20, TimeUnit.MILLISECONDS);
+            var _ = copier.scheduleWithFixedDelay(
+                    () -> file.toFile().setLastModified(System.currentTimeMillis()), 0, 20, TimeUnit.MILLISECONDS);
             assertThat(round(1)).contains(file + " is still being written", "days_unlisted 1");
         }
     }
@@ -143,13 +154,17 @@ class DailyRunFaultsTest {
     /** Its log and its metrics. */
     private String round(int exit) {
         Administrator.Ran ran = admin.gavel(
-                "exchange run --once --from %s --close 11:00 --zone UTC --inbox @inbox --out @out --key @exchange.key".formatted(first) + cluster());
+                "exchange run --once --from %s --close 11:00 --zone UTC --inbox @inbox --out @out --key @exchange.key"
+                                .formatted(first)
+                        + cluster());
         assertThat(ran.exit()).as("%s", ran).isEqualTo(exit);
         return ran.notes() + ran.text();
     }
 
     private void arrives(int day) throws IOException {
-        Files.writeString(folder.resolve("inbox/" + first.plusDays(day) + ".csv"), "lot,reserve,deposit,quantity\nnorth,1,200,10\n");
+        Files.writeString(
+                folder.resolve("inbox/" + first.plusDays(day) + ".csv"),
+                "lot,reserve,deposit,quantity\nnorth,1,200,10\n");
     }
 
     private void awaitResult(int day) {
@@ -163,7 +178,9 @@ class DailyRunFaultsTest {
     private void goTo(int day, String time, Integer... epochs) throws Exception {
         admin.restartAt(
                 first.plusDays(day).atTime(LocalTime.parse(time)).toInstant(ZoneOffset.UTC),
-                Stream.of(epochs).flatMap(it -> MEMBERS.stream().map(name -> config(it, name))).toArray(String[]::new));
+                Stream.of(epochs)
+                        .flatMap(it -> MEMBERS.stream().map(name -> config(it, name)))
+                        .toArray(String[]::new));
     }
 
     private Cluster holdCeremony(int of, String options) throws IOException {
