@@ -124,6 +124,9 @@ public final class Validator {
     }
 
     public void start() {
+        if (recovery.isTakingOver()) {
+            refill.giveWayToACloseAtFirst();
+        }
         followLedger();
         beat();
         self.repeat(Timer.HEARTBEAT.duration(), this::beat);

@@ -17,6 +17,7 @@ import static gavel.sim.check.Invariant.NOTHING_THROWS;
 import static gavel.sim.check.Invariant.NO_MASK_SERVES_TWICE;
 import static gavel.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.sim.check.Invariant.ONE_LOG;
+import static gavel.sim.check.Invariant.ONE_PROCESS_COUNTS;
 import static gavel.sim.check.Invariant.ONLY_THE_CUT_OPENS;
 import static gavel.sim.check.Invariant.ORDERS_ARE_AUTHORISED;
 import static gavel.sim.check.Invariant.PROGRESS;
@@ -255,6 +256,24 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                                 return gavel.protocol.quorum.Boots.none(self.cluster().size()).with(self.validator(), self.boots().of(self.validator()));
                             }
                             private Progress of(Lane lane) {"""),
+            bug("a start that ignores a rival with its own number", ONE_PROCESS_COUNTS + ": .* votes as boot")
+                    .on("; takeovers")
+                    .in("core.recovery.Recovery", "boot.number() == own.number()", "false"),
+            bug("a superseded machine that takes its place back", ONE_PROCESS_COUNTS + ": .* votes again")
+                    .on("; takeovers")
+                    .in(
+                            "core.recovery.Recovery",
+                            "succession.mayMove() && hasEnoughWhole()",
+                            "(succession.mayMove() || !whereabouts.isHere()) && hasEnoughWhole()"),
+            bug("a move that anyone can sign", PROGRESS)
+                    .on("; liars.*; takeovers")
+                    .in(
+                            "protocol.Moves",
+                            "!cluster.identity(move.validator()).verify(move.signed(cluster), move.signature())",
+                            "false"),
+            bug("a move that peers do not follow", PROGRESS)
+                    .on("; takeovers")
+                    .in("core.recovery.Whereabouts", "self.host().route(peer(move), move.address());", ""),
             bug("no catch-up", LOST_OR_FORKED)
                     .on(Scene.FORGOTTEN_VOTES)
                     .in("core.Validator", "run.inherit(ofAuction);", ""),

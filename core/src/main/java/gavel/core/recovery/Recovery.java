@@ -159,6 +159,10 @@ public final class Recovery {
         succession.end();
     }
 
+    public boolean isTakingOver() {
+        return succession.isUnderWay();
+    }
+
     /** The peers' memories are on this disk. */
     public void inherited() {
         succession.inherited();

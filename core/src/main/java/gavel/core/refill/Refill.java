@@ -74,6 +74,8 @@ public final class Refill {
     private final List<Ended> lingering = new ArrayList<>();
     private final Deque<Ended> lacking = new ArrayDeque<>();
     private final List<Digest> unsought = new ArrayList<>();
+    private long defersUntilNs;
+    private boolean deferring;
     private boolean seeking;
     private @Nullable Turn turn;
 
@@ -100,6 +102,7 @@ public final class Refill {
         this.holes = new HoleSearch(self, log, this::examineAgain);
         this.checked = CHECKED.get(self.store()).orElse(0);
         this.seen = checked;
+        this.defersUntilNs = self.host().monotonicNs();
         WINNERS_OWED.scan(self.store(), unsought::add);
         unsought.removeIf(auction -> !isArchived(auction));
     }
@@ -111,7 +114,12 @@ public final class Refill {
 
     /** Whether nothing may be missing of the auctions that have left memory. */
     public boolean isIdle() {
-        return turn == null && lacking.isEmpty() && copier.isIdle() && holes.isIdle();
+        return !deferring && turn == null && lacking.isEmpty() && copier.isIdle() && holes.isIdle();
+    }
+
+    /** For a spare, which a close may be waiting for: the past can wait for that close, if not for every later one. */
+    public void giveWayToACloseAtFirst() {
+        defersUntilNs = self.host().monotonicNs() + 2 * Timer.SPARE_PUTS_THE_PAST_OFF.ns();
     }
 
     /** An auction whose lanes had this weight has left memory. */
@@ -127,8 +135,11 @@ public final class Refill {
                 lingering.add(ended);
             }
         }
-        lingering.stream().filter(this::isGone).forEach(this::examine);
-        lingering.removeIf(this::isGone);
+        deferring = !lingering.isEmpty() && self.host().monotonicNs() - defersUntilNs < 0 && isACloseNear();
+        if (!deferring) {
+            lingering.stream().filter(this::isGone).forEach(this::examine);
+            lingering.removeIf(this::isGone);
+        }
         seekWinners();
     }
 
@@ -191,6 +202,14 @@ public final class Refill {
     /** For an auction that has no run in memory. */
     public void onBatches(int sender, LaneMessage.Batches batches) {
         reopening(batches.auction()).ifPresent(open -> open.onBatches(sender, batches));
+    }
+
+    /** Until recovery has ended, the log may have a close that this process has yet to see. */
+    private boolean isACloseNear() {
+        long soonNs = self.host().wallNs() + Timer.SPARE_PUTS_THE_PAST_OFF.ns();
+        return !self.active()
+                || log.ledger().unsettled().stream()
+                        .anyMatch(auction -> auction.listing().closeNs() < soonNs);
     }
 
     private boolean isGone(Ended ended) {

@@ -12,8 +12,13 @@ import gavel.core.message.Memory;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Part;
 import gavel.core.message.RecoveryMessage.Tell;
+import gavel.crypto.sign.Signature;
 import gavel.protocol.Address;
+import gavel.protocol.Move;
+import gavel.protocol.Roster;
 import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +33,7 @@ class RecoveryTest {
     private final ManualHost host = new ManualHost();
     private final Self self = ALL.self(1, host);
     private final List<Map<Integer, Memory>> heard = new ArrayList<>();
-    private final Recovery recovery = new Recovery(self, new Whereabouts(self), (_, _) -> NOTHING, heard::add);
+    private Recovery recovery = new Recovery(self, new Whereabouts(self), (_, _) -> NOTHING, heard::add);
 
     private static Boot boot(int validator, int number) {
         Self signer = ALL.self(validator, new ManualHost());
@@ -78,6 +83,72 @@ class RecoveryTest {
         assertThat(heard)
                 .singleElement()
                 .satisfies(memories -> assertThat(memories).hasSize(13));
+    }
+
+    @Test
+    void aRivalWithItsNumberMakesItBeginAgainWithTheLog() {
+        tell(registration(), 2, 14, false);
+        recovery.askAbout(Optional.of(new Part(Digest.ZERO, 1)), _ -> {});
+        Ask ofAuction = question();
+        tell(
+                ofAuction,
+                2,
+                2,
+                false,
+                new Boot(boot(1, 1).start(), 1, 1, boot(2, 1).signature()));
+        assertThat(host.take(Ask.class)).as("a forged rival").isEmpty();
+
+        tell(ofAuction, 3, 3, false, boot(1, 1));
+        Ask again = question();
+        assertThat(again.boot().orElseThrow().number()).isEqualTo(2);
+        assertThat(again.part()).isEmpty();
+        tell(again, 2, 14, false);
+        assertThat(heard).hasSize(2);
+    }
+
+    @Test
+    void aMachineThatHasBeenReplacedRegistersNothing() {
+        recovery.start();
+        tell(question(), 2, 21, false, bootOfASpare());
+        host.runMs(1_000);
+        assertThat(host.take(Ask.class)).allMatch(ask -> ask.boot().isEmpty());
+        assertThat(recovery.superseded()).isTrue();
+    }
+
+    @Test
+    void aSpareMovesOnTwelveWholeDisksAndNeedsOneMoreAnswer() {
+        Recovery.takeOver(host, Takeover.GONE);
+        host.runMs(100);
+        Whereabouts whereabouts = new Whereabouts(self);
+        recovery = new Recovery(self, whereabouts, (_, _) -> NOTHING, heard::add);
+        recovery.start();
+        Ask first = question();
+        tell(first, 2, 12, false, bootOfASpare());
+        tell(first, 13, 14, true);
+        assertThat(whereabouts.isHere()).isFalse();
+        tell(first, 13, 13, false);
+        assertThat(whereabouts.isHere()).isTrue();
+
+        Ask registering = question();
+        tell(registering, 2, 12, false);
+        tell(registering, 13, 21, true);
+        assertThat(heard).isEmpty();
+        tell(registering, 13, 13, false);
+        assertThat(heard).hasSize(1);
+    }
+
+    @Test
+    void aBootThatAnEarlierReleaseStoredStillVerifies() {
+        Signature signature =
+                self.identity().sign(new Domain("boot").hash(self.cluster().id(), 0, 1, 4));
+        Boot stored = Wire.decode(Boot.class, Wire.concat(1, 4, signature));
+        assertThat(registration(stored).boot().orElseThrow().number()).isEqualTo(5);
+    }
+
+    private Boot bootOfASpare() {
+        Address there = Address.of(new Roster.Endpoint("spare", 1, 2));
+        Move move = Move.sign(self.cluster(), 1, 0, 1, there, self.identity());
+        return Boot.sign(self.cluster(), 0, 1, 10, new Boot.Start(0, Optional.of(move)), self.identity());
     }
 
     @Test

@@ -1,0 +1,67 @@
+# Spares: another machine takes a process over
+
+## The problem
+
+One shard without a quorum holds up every lot. By calculation, losing a random tenth of 41 shards' machines does that on 2.5% of days.
+Recovery already let an empty disk join 13 survivors, but only at the address in the cluster file. And nothing kept two live processes of one
+validator apart: each took the highest boot number that it heard plus one, so an old process that restarted beside its spare took the same number, and both voted.
+
+## The rules
+
+1. A machine is named by its `Address`: an endpoint of its own, or "the cluster file's". A `Move` is the validator's signature on a shard, a count and an address.
+   Everyone keeps the highest, by count and then by address. That needs no quorum, so a move can be taken from anybody.
+2. A machine signs a move only with a leave that its administrator or its fencing command has stored. One leave is good for one move.
+3. A `Boot` carries its machine's move and a nonce. A machine registers a boot only while the highest move that it knows names it.
+4. A peer keeps the first boot that it sees for each number, and says which in every answer. A start that is shown a rival with its number or a higher one
+   takes a higher number and asks everything again, or stops if the rival's move outranks its own.
+5. A process that learns of a move away from it stops for good. What it still signs names boot 0, which counts with no honest vote.
+   It answers its successor, and nobody else's recovery.
+6. A spare needs 13 answers, as every start does, and 12 of them from disks that are not refilling.
+7. If the old machine is said to be running, the spare also needs that machine's memory, and answers no peer's recovery until it has it.
+
+## Why it is safe
+
+The numbers are for 14 of 21. In each shard at most 6 validators are *faulty* at a time. A validator is faulty if it lies, or has a lost disk that is not refilled, and now also
+**from a takeover until its spare has refilled and its old machine is off or has learned of the move**. So while two machines of validator V can both act, at most 5 others are faulty.
+
+**A. No two starts of V finish recovery with one number.** Each has answers from 13 of the 20 others, so 6 answered both, and one of those is honest and has its disk.
+It stored the first of the two boots before it answered, and never replaces it by one of the same number. Its answer to the second therefore shows the first, or a higher one,
+and by rule 4 the second does not count that answer. A liar cannot invent a rival, since a boot is signed.
+
+**B. Once the spare has registered boot N, the old process's votes add nothing that the spare does not know.** This is the old argument for votes in flight, which never needed the old process to be dead.
+A certificate with a vote of boot M < N has 13 other voters, none of whom knew of N as it voted. Six of them are among the 13 that registered N, and one of the six is honest with its disk.
+It voted before it registered, so the memory that it then gave has that batch, ack, lock or view. The spare takes that as its own, and so contradicts nothing that can count.
+Whatever the old process signs later needs the same 13, and gets a certificate only for something that this peer had already signed.
+With A, every two starts of V are ordered in this way. All parts of a memory must be given under one number, which is why rule 4 begins again with the log.
+
+**C. An old machine that has not heard is an old disk that answers.** It may tell a third validator's recovery, or a reader, what it knew before the move, and nobody who is asked may know better.
+That is why V stays faulty until that machine is off or knows. A fencing command gives the first. The second takes one exchange with any peer that knows:
+a peer answers each heartbeat or question of such a machine with the moves, and drops all else from it.
+
+**D. A superseded machine does not come back by itself.** After a restart it needs 13 answers before it registers. If its successor has finished, one honest answer has the successor's boot, and so its move (as in A).
+By rule 3 it then registers nothing. Its own disk keeps the move, too.
+
+**E. Nobody is misdirected.** Only V's key signs V's moves, and an old move never outranks a newer one. A connection still has to show V's TLS key.
+A liar can withhold a move, which one honest connection mends. It can move its own processes as it likes, and so have peers and clients begin a TLS handshake with any address, and no more.
+
+**F. What a spare costs.** Six liars and eight honest processes ack a bid, and the eight are cut off. Today the shard waits. If one of the eight is taken over, its spare, the liars and the other seven are 14 that
+do not know the bid, and make a cut without it. That is 7 faulty. So each spare takes one liar's place, and a takeover needs more than silence, which liars can arrange.
+
+**G. Two at once.** A spare's 13 answers include at most one refilling disk (rule 6). Of the 6 that they share with any earlier quorum, 5 are then neither spares nor other empty disks, so with 4 liars it
+learns every promise, however many spares start. With 10 machines gone, none gets its 12, none signs a move, and the shard waits for the old disks as it did before.
+The core does not count how many spares are fetching batches: a hard count needs a lock that a dead spare or two liars would hold for ever. The spare's program keeps to two, and the promise counts every one.
+
+**H. A running machine's handover takes no liar's place.** It stops voting, syncs the move, and only then tells its memory, so that memory is final and is what a restart on its own disk would have had. Until then the spare
+says nothing for V. Batches come by their hashes from any holder. Two things are not handed over, as with any lost disk: a seal whose report no process has stored, for which the spare has its clock, and
+the urgent orders that V holds, which the spare has only once a peer offers them.
+
+## What was considered
+
+| option | why not |
+| --- | --- |
+| a random machine id in the data folder | Every lost disk would be a takeover, and a restored backup would be the old machine. The address is what peers need anyway. |
+| moves in the control log | The first shard may be the one without a quorum. |
+| the endpoint in the boot alone | With 12 survivors two spares need each other's answers to choose their numbers, and cannot find each other before they have one. So the move is signed at 12 answers and the boot at 13. |
+| a spare dials all 860 processes | That is 860 handshakes on one cold core. Gossip through the shard and the tree takes a few hops, and only when something has moved. |
+| clients ask for moves when a dial fails | It adds requests to a rush with 7 validators down, when nothing has moved, and a dial to a vanished machine fails only after 5 s. A validator sends its shard's moves ahead of a reply instead. |
+| a superseded process exits | It then could not hand over its memory without a restart, which reads all its bids again. |
