@@ -22,6 +22,10 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The shard of {{ $labels.instance }} can lose at most one more validator." }
+      - alert: GavelNoQuorum
+        expr: max by (job, shard, validator) (gavel_validator_missing) > 1
+        labels: { severity: page }
+        annotations: { summary: "Shard {{ $labels.shard }} has no quorum, and misses {{ $labels.validator }}." }
       - alert: GavelClockSkew
         expr: abs(gavel_clock_ahead_seconds) > 0.1
         for: 1m

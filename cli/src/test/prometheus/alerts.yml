@@ -14,6 +14,8 @@ tests:
       - { series: 'gavel_validators_voting{job="gavel",instance="good"}', values: 16x30 }
       - { series: 'gavel_quorum{job="gavel",instance="bad"}', values: 14x30 }
       - { series: 'gavel_quorum{job="gavel",instance="good"}', values: 14x30 }
+      - { series: 'gavel_validator_missing{job="gavel",instance="bad",shard="3",validator="east"}', values: 2x30 }
+      - { series: 'gavel_validator_missing{job="gavel",instance="good",shard="4",validator="east"}', values: 1x30 }
       - { series: 'gavel_clock_ahead_seconds{job="gavel",instance="bad"}', values: -0.2+0x30 }
       - { series: 'gavel_clock_ahead_seconds{job="gavel",instance="good"}', values: 0.05x30 }
       - { series: 'gavel_disk_free_bytes{job="gavel",instance="bad"}', values: 5e9x30 }
@@ -49,6 +51,11 @@ tests:
         exp_alerts:
           - exp_labels: { job: gavel, instance: bad, severity: page }
             exp_annotations: { summary: "The shard of bad can lose at most one more validator." }
+      - alertname: GavelNoQuorum
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: gavel, shard: "3", validator: east, severity: page }
+            exp_annotations: { summary: "Shard 3 has no quorum, and misses east." }
       - alertname: GavelClockSkew
         eval_time: 20m
         exp_alerts:

@@ -32,7 +32,7 @@ class LayersTest {
                             + " < log < roll recovery < refill < .",
             "sheet", ".",
             "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader < iec",
-            "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < .",
+            "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < . < spare",
             "rehearsal", "files < record < workload < lies < check < load cluster traders < years < .",
             "sim", "world < cast check < .",
             "cli", ". < audit < board < daily < exchange < validator < rehearsal < trade < desk < .");

@@ -193,7 +193,11 @@ public final class AuctionOption {
         if (isOpen(auction)) {
             throw new Failure(
                     Exit.UNAVAILABLE,
-                    "%s is sealed: its close is at %s".formatted(auction.name(), Words.time(auction.closeNs())));
+                    "%s is sealed: its close is at %s%s"
+                            .formatted(
+                                    auction.name(),
+                                    Words.time(auction.closeNs()),
+                                    Lateness.ofTheClose(client, auction)));
         }
         return auction;
     }

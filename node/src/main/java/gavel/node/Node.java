@@ -31,16 +31,20 @@ import gavel.node.watch.Health;
 import gavel.node.watch.Metrics;
 import gavel.node.watch.MetricsServer;
 import gavel.node.watch.Monitor;
+import gavel.node.watch.Warmth;
 import gavel.node.web.Board;
 import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.log.Chain;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -71,14 +75,19 @@ public final class Node implements AutoCloseable {
     private final Monitor monitor;
     private final Metrics metrics = new Metrics();
     private final int apiPort;
+    private final boolean startedWarm;
 
     /** Completes once no damaged store has the room that this one needs. */
     private CompletionStage<Void> hasRoom = CompletableFuture.completedFuture(null);
+
+    /** What a spare brings: its store's log applied to a chain, and perhaps a JVM that has warmed up. */
+    public record HeadStart(Chain chain, boolean warm) {}
 
     /** Takes over the database. */
     private Node(
             Seat seat,
             Database database,
+            Optional<HeadStart> headStart,
             UnaryOperator<Host> wrap,
             BiPredicate<Peer, Message> inbound,
             Predicate<Incoming> requests)
@@ -89,6 +98,7 @@ public final class Node implements AutoCloseable {
         this.log = site.log(Node.class);
         this.inbound = inbound;
         this.database = database;
+        this.startedWarm = headStart.filter(HeadStart::warm).isPresent();
         this.apiPort = site.endpoint(self).apiPort();
         try {
             this.store = new DiskStore(database, core::executeFirst, this::fail, this::synced);
@@ -101,7 +111,8 @@ public final class Node implements AutoCloseable {
             closers.push(server::close);
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store, metrics.bids(), seat.successors()));
-            this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
+            Chain chain = headStart.map(HeadStart::chain).orElseGet(() -> new Chain(cluster));
+            this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host, chain);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.announce(() -> validator.moves().inShard(self.shard()));
             server.giveWayTo(monitor::takenBytes);
@@ -112,6 +123,7 @@ public final class Node implements AutoCloseable {
             closers.push(api::close);
             core.execute(validator::start);
             metrics.watch(monitor);
+            metrics.watchShards(cluster, () -> List.of(monitor.health()));
             metrics.watch(network);
             metrics.watch(workers);
             metrics.watch(validator.self().closeTimes());
@@ -127,7 +139,7 @@ public final class Node implements AutoCloseable {
                     server::knownConnections);
 
             network.listen();
-            Board board = new Board(cluster, self);
+            Board board = new Board(cluster, self, validator.moves());
             server.listen(
                     router -> {
                         api.mount(router);
@@ -152,7 +164,11 @@ public final class Node implements AutoCloseable {
 
     /** Returns once both ports are open. Recovery goes on after that. */
     public static Node start(NodeConfig config) throws IOException {
-        return start(config, UnaryOperator.identity(), (_, _) -> true);
+        return start(config, Optional.empty());
+    }
+
+    public static Node start(NodeConfig config, Optional<HeadStart> headStart) throws IOException {
+        return open(config, headStart, UnaryOperator.identity(), UnaryOperator.identity(), (_, _) -> true, _ -> true);
     }
 
     /**
@@ -162,27 +178,35 @@ public final class Node implements AutoCloseable {
      */
     public static Node start(NodeConfig config, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound)
             throws IOException {
-        return start(config, wrap, inbound, SocketWatcher.NONE, _ -> true);
+        return start(config, Optional.empty(), wrap, inbound, SocketWatcher.NONE, _ -> true);
     }
 
     /** The same with faults beneath TLS, and a test that says whether the API is to see a request. */
     public static Node start(
             NodeConfig config,
+            Optional<HeadStart> headStart,
             UnaryOperator<Host> wrap,
             BiPredicate<Peer, Message> inbound,
             SocketWatcher sockets,
             Predicate<Incoming> requests)
             throws IOException {
-        return open(config, site -> site.watchedBy(sockets), wrap, inbound, requests);
+        return open(config, headStart, site -> site.watchedBy(sockets), wrap, inbound, requests);
     }
 
     /** Starts as a build that speaks this version would. */
     static Node start(NodeConfig config, int protocol) throws IOException {
-        return open(config, site -> site.speaking(protocol), UnaryOperator.identity(), (_, _) -> true, _ -> true);
+        return open(
+                config,
+                Optional.empty(),
+                site -> site.speaking(protocol),
+                UnaryOperator.identity(),
+                (_, _) -> true,
+                _ -> true);
     }
 
     private static Node open(
             NodeConfig config,
+            Optional<HeadStart> headStart,
             UnaryOperator<Site> adjust,
             UnaryOperator<Host> wrap,
             BiPredicate<Peer, Message> inbound,
@@ -198,7 +222,7 @@ public final class Node implements AutoCloseable {
                 new DataFolder(config.data()).open(seat.cluster(), seat.site().self());
         boolean isFilled = Recovery.isFilled(database);
         libraries.join();
-        Node node = new Node(adjusted, database, wrap, inbound, requests);
+        Node node = new Node(adjusted, database, headStart, wrap, inbound, requests);
         node.hasRoom = isFilled
                 ? node.monitor.recovered()
                 : node.monitor
@@ -253,7 +277,7 @@ public final class Node implements AutoCloseable {
     public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
         Database database = Database.inMemory();
         markIfNew(database, seat.site().self(), Validator::genesis);
-        return new Node(seat, database, wrap, (_, _) -> true, _ -> true);
+        return new Node(seat, database, Optional.empty(), wrap, (_, _) -> true, _ -> true);
     }
 
     /**
@@ -300,7 +324,11 @@ public final class Node implements AutoCloseable {
     /** The same for a node that was started with a wrapped host, whose like {@code wrap} must make. */
     public synchronized void warmUp(BiFunction<Seat, Host, Host> wrap) {
         var _ = hasRoom.thenRun(store::prepareLog);
-        closers.push(WarmUp.start(monitor, wrap)::close);
+        if (startedWarm) {
+            monitor.warmth(Warmth.WARM);
+        } else {
+            closers.push(WarmUp.start(monitor, wrap)::close);
+        }
     }
 
     public Health health() {

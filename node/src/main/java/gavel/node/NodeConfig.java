@@ -62,6 +62,12 @@ public record NodeConfig(
 
     /** Does not look at the data folder, whose disk may have failed. Relative paths start from the file's folder. */
     public static NodeConfig readUnchecked(Path file) {
+        if (SpareConfig.FORMAT.matches(file)) {
+            SpareConfig spare = SpareConfig.read(file);
+            return spare.in(spare.post()
+                    .orElseThrow(() -> new IllegalArgumentException(file + " is a spare that has no shard yet"))
+                    .shard());
+        }
         NodeConfig config = FORMAT.read(file);
         Path base = DurableFiles.parent(file);
         Path keys = base.resolve(config.keys).normalize();

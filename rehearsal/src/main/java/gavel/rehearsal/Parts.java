@@ -120,7 +120,9 @@ public final class Parts implements AutoCloseable {
         }
         try (Supervisor supervisor = plan.supervisor(new ClusterFolder(work.toAbsolutePath()), host::equals)) {
             supervisor.start();
-            Peer own = plan.cluster().processes(host::equals).getFirst();
+            Peer first = plan.cluster().processes(host::equals).getFirst();
+            // A spare has no port open, so its host asks in the last shard.
+            Peer own = new Peer(first.validator(), Math.floorMod(first.shard(), cluster.shards()));
             Optional<Followed> followed = Optional.empty();
             for (int number = 1; ; number++) {
                 Optional<Plan> next = Optional.of(number)

@@ -97,6 +97,9 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
             bids = Math.max(bids, each.check());
             requireFit(each, workload, choices.shards(), days);
         }
+        if (workloads.subList(0, workloads.size() - 1).stream().anyMatch(Workload::needsSpares)) {
+            throw new IllegalArgumentException("only a plan's last day can fence machines, which stay off");
+        }
         Folders.createEmpty(dir);
         for (int i = 0; i < workloads.size(); i++) {
             Path copy = i == 0 ? dir.resolve("workload") : furtherDay(dir, choices.days() + i);
@@ -105,12 +108,15 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
                 Files.copy(workloadDirs.get(i).resolve("bids.csv"), copy.resolve("bids.csv"));
             }
         }
-        ClusterFolder.create(
+        ClusterFolder cluster = ClusterFolder.create(
                 dir.resolve("cluster"),
                 workload.day().validators(),
                 workload.day().threshold(),
                 choices.shards(),
                 addresses);
+        if (workloads.stream().anyMatch(Workload::needsSpares)) {
+            cluster.placeSpares(addresses);
+        }
         byte[] seed = new byte[Digest.SIZE];
         new SecureRandom().nextBytes(seed);
         JsonFiles.write(
@@ -181,6 +187,9 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
                 settings.jvmFlags(),
                 settings.accountSeed());
         cluster().move(addresses);
+        if (!cluster().spares().isEmpty()) {
+            cluster().placeSpares(addresses);
+        }
         JsonFiles.write(dir.resolve("plan.json"), moved);
     }
 

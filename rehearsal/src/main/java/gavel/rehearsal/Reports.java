@@ -74,7 +74,10 @@ public final class Reports {
         Breaches breaches = Breaches.none();
         IntStream.range(0, plan.settings().loadHosts())
                 .filter(slice -> !slices.contains(slice))
-                .forEach(slice -> breaches.add(Promise.COMPLETE, "slice " + slice, "has no report"));
+                .forEach(slice -> breaches.add(
+                        Promise.COMPLETE,
+                        "slice " + slice,
+                        "has no report, so its bids and the lots that they won are not checked"));
         if (Stream.concat(loads.stream().map(LoadReport::faults), hosts.stream().map(HostReport::faults))
                         .distinct()
                         .count()
@@ -90,6 +93,7 @@ public final class Reports {
                 breaches,
                 timeline(plan, loads.getFirst()),
                 loads.stream().map(LoadReport::findings).toList(),
+                slices.size() == plan.settings().loadHosts(),
                 usage,
                 usage.size() == plan.cluster().processes(_ -> true).size(),
                 plan.settings().clockSlackMs());

@@ -179,12 +179,32 @@ class RehearsalTest {
                 .allMatch(row -> row.seenUs() > 3_000_000);
     }
 
+    @Test
+    void aSpareGivesAShardItsQuorumBack() throws Exception {
+        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 5, 0), 4, 3, Scenario.CALM)
+                .write(dir.resolve("day"));
+        Files.writeString(dir.resolve("day/faults.csv"), """
+                at_ms,action,validators,value,shards
+                -1000,fence,2 4,,1
+                """);
+
+        Verdict verdict = rehearse(2, false, Resources.here());
+
+        assertThat(verdict.breaches().examples()).isEmpty();
+        assertThat(verdict.counts()).containsKeys("acknowledged", "won");
+        assertThat(verdict.timeToResultsMs()).isPositive();
+    }
+
     private Verdict rehearse(boolean ownConnections, Resources room) throws Exception {
+        return rehearse(1, ownConnections, room);
+    }
+
+    private Verdict rehearse(int shards, boolean ownConnections, Resources room) throws Exception {
         return LocalRehearsal.run(
                 dir.resolve("day"),
                 dir.resolve("record"),
                 dir.resolve("scratch"),
-                1,
+                shards,
                 ownConnections,
                 false,
                 List.of(),

@@ -2,6 +2,7 @@ package gavel.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.rehearsal.check.Promise;
 import gavel.rehearsal.check.Verdict;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.workload.Recipe;
@@ -55,11 +56,16 @@ class SeveralDaysTest {
             }
         }
 
-        Files.delete(reports().resolve("slice-3.json"));
-        Verdict lacking = Reports.merge(plan, reports());
-        assertThat(lacking.passed()).isFalse();
-        assertThat(lacking.breaches().examples().toString()).contains("slice 3 has no report");
-        assertThat(lacking.timeToResultsMs()).isPositive();
+        for (int slice = 0; slice < LOAD_HOSTS; slice++) {
+            Path report = reports().resolve("slice-" + slice + ".json");
+            Path aside = Files.move(report, dir.resolve("aside"));
+            Verdict lacking = Reports.merge(plan, reports());
+            assertThat(lacking.passed()).isFalse();
+            assertThat(lacking.breaches().examples().toString()).contains("slice " + slice + " has no report");
+            assertThat(lacking.breaches().counts()).containsOnlyKeys(Promise.COMPLETE);
+            assertThat(lacking.timeToResultsMs()).isPositive();
+            Files.move(aside, report);
+        }
     }
 
     private Verdict replay(Plan day, ExecutorService hosts) throws Exception {

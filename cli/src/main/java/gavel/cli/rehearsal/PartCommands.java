@@ -40,7 +40,8 @@ final class PartCommands {
                 names = "--hosts",
                 split = ",",
                 required = true,
-                description = "The validators' hosts. Processes are dealt to them in turn, shard 0 first.")
+                description =
+                        "The validators' hosts. Processes are dealt to them in turn, shard 0 first and any spares last.")
         private List<String> hosts;
 
         @Option(
@@ -134,7 +135,7 @@ final class PartCommands {
                     noCeremony ? addresses : Addresses.loopback());
             if (!noCeremony) {
                 plan.holdCeremony(_ -> true);
-                plan.cluster().move(addresses);
+                plan.move(addresses, machines.loadHosts);
             }
             print(Map.of("plan", dir.toString()), out -> out.println("Prepared " + dir + "."));
             return Exit.OK;

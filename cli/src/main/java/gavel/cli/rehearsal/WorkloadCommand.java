@@ -53,6 +53,12 @@ public final class WorkloadCommand extends Action {
                     "Silence a tenth of the machines of so many shards, with the log's leader, 1 s before the close.")
     private @Nullable Integer vanishingShards;
 
+    @Option(
+            names = "--short-by",
+            paramLabel = "MACHINES",
+            description = "With that, leave one shard so far below its quorum, for spares to mend. Default: 0.")
+    private int shortBy;
+
     @Option(names = "--seconds", description = "How long bidding lasts. Default: ${DEFAULT-VALUE}.")
     private int seconds = Recipe.STANDARD_BIDDING_MS / 1000;
 
@@ -135,6 +141,9 @@ public final class WorkloadCommand extends Action {
 
     @Override
     protected Exit run() throws IOException {
+        if (shortBy != 0 && vanishingShards == null) {
+            throw new IllegalArgumentException("--short-by goes with --vanish-tenth");
+        }
         Recipe recipe = new Recipe(
                 scale,
                 seed,
@@ -148,8 +157,9 @@ public final class WorkloadCommand extends Action {
                 latePercent);
         Workload bare = market(StandardDay.make(recipe, size.validators, size.threshold(), scenario));
         Workload day = (real ? RealTraders.of(bare, seed) : bare).plusAccounts(greedy, greedyAccount());
-        Workload workload =
-                vanishingShards == null ? day : day.plusFaults(VanishingTenth.faults(day.day(), vanishingShards, seed));
+        Workload workload = vanishingShards == null
+                ? day
+                : day.plusFaults(VanishingTenth.faults(day.day(), vanishingShards, shortBy, seed));
         if (recipeOnly) {
             workload.writeWithoutBids(dir);
         } else {

@@ -4,10 +4,12 @@ import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
+import gavel.cli.Lateness;
 import gavel.cli.LotColumns;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -179,9 +181,14 @@ public final class AuctionCommand {
 
         @Override
         protected Exit run(Client client) {
-            AuctionInfo auction =
-                    wait ? client.reader().end(which.awaited(client).id()).join() : which.closed(client);
-            Result result = Futures.await(client.reader().result(auction.id())).result();
+            AuctionInfo auction;
+            Result result;
+            try {
+                auction = wait ? Lateness.awaitEnd(client, which.awaited(client), this::note) : which.closed(client);
+                result = Futures.await(client.reader().result(auction.id())).result();
+            } catch (ClusterException e) {
+                throw Lateness.explained(client, e);
+            }
             Listing listing = Futures.await(client.reader().listing(auction.id()));
             Capacity capacity = auction.capacity();
             Map<String, Listing.Lot> listed =

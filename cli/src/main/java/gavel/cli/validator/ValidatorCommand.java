@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             Genesis.class,
             Accept.class,
             Run.class,
+            Replace.class,
             Examine.class,
             Backups.Save.class,
             Backups.Restore.class,

@@ -74,6 +74,7 @@ class LeftBehindTest {
                 3,
                 0,
                 true,
+                Optional.empty(),
                 false,
                 Optional.empty(),
                 false,

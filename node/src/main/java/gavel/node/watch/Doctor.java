@@ -1,6 +1,8 @@
 package gavel.node.watch;
 
 import com.sun.management.OperatingSystemMXBean;
+import gavel.client.Network;
+import gavel.client.Outage;
 import gavel.core.host.Peer;
 import gavel.core.lane.ShardLimits;
 import gavel.node.Jvm;
@@ -9,6 +11,7 @@ import gavel.node.Release;
 import gavel.node.keys.KeyFolder;
 import gavel.node.store.DiskStore;
 import gavel.node.watch.Finding.Level;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.DurableFiles;
@@ -66,8 +69,15 @@ public final class Doctor {
         doctor.attempt("certificate", doctor::checkCertificate);
         doctor.checkDisk();
         List<Probe> all = Probe.shard(doctor.cluster, config.shard());
-        Probe own = all.get(doctor.self.validator() - 1);
-        List<Probe> others = all.stream().filter(probe -> !probe.equals(own)).toList();
+        int validator = doctor.self.validator();
+        // Its peers may know the process at another machine.
+        Probe own = Probe.ask(
+                doctor.cluster,
+                validator,
+                config.shard(),
+                new Address(config.endpoint()).in(doctor.cluster.roster(), validator, config.shard()));
+        List<Probe> others =
+                all.stream().filter(probe -> probe.validator() != validator).toList();
         doctor.checkMachine();
         doctor.checkProcess(own);
         answered(List.of(own))
@@ -75,6 +85,7 @@ public final class Doctor {
         answered(List.of(own)).forEach(process -> doctor.checkWarmth(process.health()));
         Jvm.whyNoVectors().ifPresent(cause -> doctor.find("java", Level.FAIL, "%s", cause));
         doctor.checkPeers(own, others);
+        doctor.checkQuorums();
         doctor.checkUplinks(all);
         doctor.checkClock(others);
         doctor.checkVersions(all);
@@ -204,6 +215,8 @@ public final class Doctor {
     private void checkProcess(Probe own) {
         if (!(own instanceof Probe.Answered(var _, Health health, var _))) {
             find("process", Level.FAIL, "it does not answer: %s", describe(own));
+        } else if (health.isSuperseded()) {
+            find("process", Level.FAIL, "it %s", Health.SUPERSEDED);
         } else if (!health.active()) {
             find(
                     "process",
@@ -315,6 +328,13 @@ public final class Doctor {
                         1 + group.stream().filter(other -> hears(health, other)).count() >= cluster.quorum())
                 .toList();
         return !hearing.isEmpty() && (hearing.size() == ready.size() || hearEachOther(hearing));
+    }
+
+    /** Every shard's, since one without a quorum holds up all. */
+    private void checkQuorums() {
+        try (Network network = new Network(cluster)) {
+            Outage.find(network.client()).forEach(outage -> find("peers", Level.FAIL, "%s", outage));
+        }
     }
 
     private void checkUplinks(List<Probe> all) {

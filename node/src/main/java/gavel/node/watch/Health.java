@@ -2,10 +2,12 @@ package gavel.node.watch;
 
 import gavel.core.Validator;
 import gavel.core.host.Liveness;
+import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.node.Release;
 import gavel.node.peer.Network;
 import gavel.node.store.DiskStore;
+import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
  *
  * @param protocol the version that it speaks with its peers
  * @param active whether it has finished recovery
+ * @param superseded whether another machine has taken its process over. It is absent in a release before 6.0.0
  * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
  * @param outgrown whether its peers have taken more entries than its heap holds
@@ -34,6 +37,7 @@ public record Health(
         int validator,
         int shard,
         boolean active,
+        Optional<Boolean> superseded,
         boolean refilling,
         Optional<String> sealedEarly,
         boolean outgrown,
@@ -55,6 +59,10 @@ public record Health(
 
     static final String OUTGROWN = "has too small a heap for what its peers have taken, and counts as down until those "
             + "auctions end or it is started with more";
+
+    static final String SUPERSEDED =
+            "has been replaced by another machine, and only serves its disk. Stop it once that "
+                    + "one has refilled, or take the process back with gavel validator replace";
 
     static final String STALLED = "has waited over %d s for its disk, and counts as down until the disk answers"
             .formatted(DiskStore.STALLED.toSeconds());
@@ -82,6 +90,7 @@ public record Health(
                 self.validator(),
                 self.shard(),
                 self.active(),
+                Optional.of(validator.superseded()),
                 validator.refilling(),
                 validator.sealedEarly(self.validator()).map(Listing::name),
                 validator.outgrown(),
@@ -100,12 +109,32 @@ public record Health(
     /** Whether it can give receipts now, and another process may safely be restarted as far as this one goes. */
     public boolean ready() {
         return active
+                && !isSuperseded()
                 && !refilling
                 && sealedEarly.isEmpty()
                 && !outgrown
                 && !diskStalled
                 && voting >= quorum
                 && !lacksLog();
+    }
+
+    public boolean isOf(Cluster members, Peer peer) {
+        return cluster.equals(members.id()) && validator == peer.validator() && shard == peer.shard();
+    }
+
+    public boolean isSuperseded() {
+        return superseded.orElse(false);
+    }
+
+    /** It hears itself. */
+    public boolean hears(int other) {
+        return other == validator || peers.stream().anyMatch(peer -> peer.validator() == other && peer.alive());
+    }
+
+    public boolean hearsVoting(int other) {
+        return other == validator
+                ? voting > peers.stream().filter(Neighbour::voting).count()
+                : peers.stream().anyMatch(peer -> peer.validator() == other && peer.voting());
     }
 
     /** Whether a process of this release could work with it. */
@@ -119,7 +148,9 @@ public record Health(
 
     /** "ready", or in a few words the first reason why it is not. */
     public String describe() {
-        if (!active) {
+        if (isSuperseded()) {
+            return "replaced";
+        } else if (!active) {
             return "recovering";
         } else if (sealedEarly.isPresent()) {
             return "sealed early";

@@ -7,6 +7,7 @@ import gavel.node.host.Workers;
 import gavel.node.peer.Network;
 import gavel.node.port.Unread;
 import gavel.node.store.DiskStore;
+import gavel.protocol.Cluster;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -23,9 +24,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The Prometheus metrics. None tells of a lot, an account or an amount, but they show when bids arrive. */
 public final class Metrics {
@@ -83,6 +87,23 @@ public final class Metrics {
                 "This clock less the peers' median",
                 () -> monitor.health().clockAheadMs() / 1e3);
         gauge("core_delay_seconds", "How long an event waits for the core thread", () -> monitor.coreDelayNs() / 1e9);
+    }
+
+    /** Names whom these processes do not hear voting. They are of different shards. */
+    public void watchShards(Cluster cluster, Supplier<List<Health>> processes) {
+        GaugeWithCallback.builder()
+                .name("gavel_validator_missing")
+                .help("1 for a validator that is not heard voting in a shard, or 2 if that shard has no quorum")
+                .labelNames("shard", "validator")
+                .callback(value -> processes
+                        .get()
+                        .forEach(health -> IntStream.rangeClosed(1, cluster.size())
+                                .filter(validator -> !health.hearsVoting(validator))
+                                .forEach(validator -> value.call(
+                                        health.voting() < health.quorum() ? 2 : 1,
+                                        String.valueOf(health.shard()),
+                                        cluster.roster().member(validator).name()))))
+                .register(registry);
     }
 
     public void watch(Network<?> network) {

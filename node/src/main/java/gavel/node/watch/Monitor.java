@@ -174,6 +174,9 @@ public final class Monitor implements Warming {
         if (now.sealedEarly().isPresent() && !now.sealedEarly().equals(before.sealedEarly())) {
             log.warn("it {}", Health.explainEarlySeal(now.sealedEarly().get()));
         }
+        if (now.isSuperseded() && !before.isSuperseded()) {
+            log.warn("it {}", Health.SUPERSEDED);
+        }
         if (now.outgrown() && !before.outgrown()) {
             log.warn("it {}", Health.OUTGROWN);
         }
@@ -186,7 +189,14 @@ public final class Monitor implements Warming {
             log.info("the store holds all that this process may once have held");
         }
         if (before.active() && now.voting() < now.quorum() && before.voting() >= now.quorum()) {
-            log.warn("only {} validators are heard voting, and {} are needed", now.voting(), now.quorum());
+            log.warn(
+                    "only {} validators are heard voting, and {} are needed; it misses {}",
+                    now.voting(),
+                    now.quorum(),
+                    now.peers().stream()
+                            .filter(peer -> !peer.voting())
+                            .map(Health.Neighbour::validator)
+                            .toList());
         } else if (before.active() && now.voting() >= now.quorum() && before.voting() < now.quorum()) {
             log.info("a quorum is heard voting");
         }

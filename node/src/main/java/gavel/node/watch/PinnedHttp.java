@@ -2,9 +2,13 @@ package gavel.node.watch;
 
 import gavel.client.net.Addresses;
 import gavel.client.net.HttpProxy;
+import gavel.core.message.Message;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Pass;
+import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.PinnedTrust;
+import gavel.wire.Wire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,6 +20,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,11 +32,11 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking requests for JSON to one process, at an address that has shown its pinned key. */
-record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<HttpProxy> proxy) {
+/** Blocking requests to one process, at an address that has shown its pinned key. */
+public record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<HttpProxy> proxy) {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private static final int MAX_REPLY_BYTES = 64 << 10;
+    private static final int MAX_REPLY_BYTES = 1 << 20;
     private static final Addresses ADDRESSES = new Addresses();
     private static final Executor DIALLING =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
@@ -41,8 +46,7 @@ record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<Http
         System.setProperty("jdk.http.auth.tunneling.disabledSchemes", "");
     }
 
-    static PinnedHttp reach(Roster.Member member, int shard) throws IOException {
-        Roster.Endpoint endpoint = member.endpoints().get(shard);
+    public static PinnedHttp reach(Roster.Member member, Roster.Endpoint endpoint) throws IOException {
         SSLSocketFactory sockets = sockets(member);
         Optional<HttpProxy> proxy = HttpProxy.to(endpoint.host(), endpoint.apiPort(), System.getenv());
         if (proxy.isPresent()) {
@@ -67,36 +71,44 @@ record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<Http
         }
     }
 
-    <T> T get(String path, Class<T> type) throws IOException {
-        return Json.decodeKnown(type, get(path));
+    public <T> T get(String path, Class<T> type) throws IOException {
+        return Json.decodeKnown(type, get(path, Map.of(), MAX_REPLY_BYTES));
+    }
+
+    /** For a reply that may be as large as a block of the log. */
+    public <T> T getWire(String pathAndQuery, Pass pass, Class<T> type) throws IOException {
+        Map<String, String> headers = Map.of("Accept", Urls.WIRE_TYPE, "Authorization", pass.header());
+        return Wire.decode(type, get(pathAndQuery, headers, Message.MAX_BYTES));
     }
 
     private PinnedHttp tried() {
         try {
-            get("/health");
+            get("/health", Map.of(), MAX_REPLY_BYTES);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(String.valueOf(e.getMessage()), e);
         }
     }
 
-    private byte[] get(String path) throws IOException {
+    private byte[] get(String pathAndQuery, Map<String, String> headers, int mostBytes) throws IOException {
         HttpsURLConnection connection;
         try {
-            connection = (HttpsURLConnection) new URI("https", null, host, port, path, null, null)
+            connection = (HttpsURLConnection) new URI("https", null, host, port, null, null, null)
+                    .resolve(pathAndQuery)
                     .toURL()
                     .openConnection(proxy.map(PinnedHttp::route).orElse(Proxy.NO_PROXY));
         } catch (URISyntaxException e) {
             throw new IOException(e);
         }
         proxy.flatMap(HttpProxy::login).map(PinnedHttp::forProxy).ifPresent(connection::setAuthenticator);
+        headers.forEach(connection::setRequestProperty);
         connection.setSSLSocketFactory(sockets);
         connection.setHostnameVerifier((_, _) -> true); // The pin has already said who it is.
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) TIMEOUT.toMillis());
         connection.setReadTimeout((int) TIMEOUT.toMillis());
         try (InputStream body = connection.getInputStream()) {
-            return body.readNBytes(MAX_REPLY_BYTES);
+            return body.readNBytes(mostBytes);
         }
     }
 

@@ -3,7 +3,9 @@ package gavel.node.watch;
 import gavel.core.host.Peer;
 import gavel.node.host.ProcessHost;
 import gavel.protocol.Cluster;
+import gavel.protocol.Moves;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.wire.MalformedException;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** What one process's API said when it was asked after its health. */
@@ -28,9 +31,11 @@ public sealed interface Probe {
 
     /** Asks every process of a shard at once. Validator 1 is first. */
     static List<Probe> shard(Cluster cluster, int shard) {
+        Moves moves = moves(cluster, shard);
         List<CompletableFuture<Probe>> asked = IntStream.rangeClosed(1, cluster.size())
                 .mapToObj(validator -> CompletableFuture.supplyAsync(
-                                () -> ask(cluster, validator, shard), Thread::startVirtualThread)
+                                () -> ask(cluster, validator, shard, moves.endpoint(validator, shard)),
+                                Thread::startVirtualThread)
                         .completeOnTimeout(
                                 new Silent(validator, "it is too slow"),
                                 2 * PinnedHttp.TIMEOUT.toSeconds(),
@@ -39,14 +44,45 @@ public sealed interface Probe {
         return asked.stream().map(CompletableFuture::join).toList();
     }
 
+    /** Where processes have moved to, as the first 2q - n of a shard to answer know it. */
+    static Moves moves(Cluster cluster, int shard) {
+        Moves moves = new Moves(cluster);
+        CompletableFuture<Void> enough = new CompletableFuture<>();
+        AtomicInteger answers = new AtomicInteger();
+        CompletableFuture<?>[] asked = cluster.roster().members().stream()
+                .map(member -> CompletableFuture.runAsync(
+                        () -> {
+                            try {
+                                moves.learn(PinnedHttp.reach(
+                                                member, member.endpoints().get(shard))
+                                        .get(Urls.MOVES, Replies.Moves.class)
+                                        .moves());
+                                if (answers.incrementAndGet() >= cluster.overlap()) {
+                                    enough.complete(null);
+                                }
+                            } catch (IOException | MalformedException _) {
+                                // The others know as much.
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.anyOf(enough, CompletableFuture.allOf(asked))
+                .completeOnTimeout(true, PinnedHttp.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .join();
+        return moves;
+    }
+
+    /** Asks at the cluster file's address. */
     static Probe ask(Cluster cluster, int validator, int shard) {
-        Roster.Member member = cluster.roster().member(validator);
-        Roster.Endpoint endpoint = member.endpoints().get(shard);
+        return ask(cluster, validator, shard, listed(cluster, new Peer(validator, shard)));
+    }
+
+    static Probe ask(Cluster cluster, int validator, int shard, Roster.Endpoint endpoint) {
         String address = endpoint.urlHost() + ":" + endpoint.apiPort();
         try {
-            PinnedHttp http = PinnedHttp.reach(member, shard);
+            PinnedHttp http = PinnedHttp.reach(cluster.roster().member(validator), endpoint);
             Health health = http.get("/health", Health.class);
-            if (!health.cluster().equals(cluster.id()) || health.shard() != shard) {
+            if (!health.isOf(cluster, new Peer(validator, shard))) {
                 return new Silent(validator, address + " is in another cluster or shard");
             }
             // The quickest round trip leaves the least doubt about when the peer read its clock.
@@ -71,16 +107,31 @@ public sealed interface Probe {
 
     /** Whether the process says that its warm-up is under way. A silent one does not. */
     static boolean isWarming(Cluster cluster, Peer peer) {
-        return health(cluster, peer).map(Health::warmth).equals(Optional.of(Warmth.UNDER_WAY));
+        return health(cluster, peer, listed(cluster, peer)).map(Health::warmth).equals(Optional.of(Warmth.UNDER_WAY));
     }
 
     /** Its word alone, with no look at its clock. */
     static Optional<Health> health(Cluster cluster, Peer peer) {
+        Optional<Health> listed = health(cluster, peer, listed(cluster, peer));
+        return listed.filter(health -> !health.isSuperseded()).isPresent()
+                ? listed
+                : moves(cluster, peer.shard())
+                        .of(peer.validator(), peer.shard())
+                        .flatMap(move -> health(
+                                cluster, peer, move.address().in(cluster.roster(), peer.validator(), peer.shard())));
+    }
+
+    /** The same from one machine, whether or not it runs the process now. */
+    static Optional<Health> health(Cluster cluster, Peer peer, Roster.Endpoint endpoint) {
         try {
-            return Optional.of(PinnedHttp.reach(cluster.roster().member(peer.validator()), peer.shard())
+            return Optional.of(PinnedHttp.reach(cluster.roster().member(peer.validator()), endpoint)
                     .get("/health", Health.class));
         } catch (IOException | MalformedException _) {
             return Optional.empty();
         }
+    }
+
+    private static Roster.Endpoint listed(Cluster cluster, Peer peer) {
+        return cluster.roster().member(peer.validator()).endpoints().get(peer.shard());
     }
 }

@@ -3,6 +3,7 @@ package gavel.node.web;
 import gavel.core.host.Peer;
 import gavel.node.port.Unread;
 import gavel.protocol.Cluster;
+import gavel.protocol.Moves;
 import gavel.protocol.file.ClusterFile;
 import gavel.wire.Digest;
 import io.vertx.core.Vertx;
@@ -19,8 +20,10 @@ public final class Board {
 
     private final Cluster cluster;
     private final Peer self;
+    private final Moves moves;
 
-    public Board(Cluster cluster, Peer self) {
+    public Board(Cluster cluster, Peer self, Moves moves) {
+        this.moves = moves;
         this.cluster = cluster;
         this.self = self;
     }
@@ -47,16 +50,18 @@ public final class Board {
     public void mount(Router router) {
         if (self.shard() != 0) {
             router.get("/").handler(http -> {
-                http.response().setStatusCode(302).putHeader(HttpHeaders.LOCATION, address(cluster, self.validator()));
+                http.response()
+                        .setStatusCode(302)
+                        .putHeader(
+                                HttpHeaders.LOCATION,
+                                moves.endpoint(self.validator(), 0).apiUrl() + "/");
                 Unread.end(http);
             });
             return;
         }
         mountPage(router, () -> cluster);
         if (cluster.shards() > 1) {
-            new ShardRelay(
-                            Objects.requireNonNull(Vertx.currentContext()).owner(),
-                            cluster.roster().member(self.validator()))
+            new ShardRelay(Objects.requireNonNull(Vertx.currentContext()).owner(), cluster, self.validator(), moves)
                     .mount(router);
         }
     }

@@ -2,9 +2,14 @@ package gavel.node.web;
 
 import gavel.client.net.Addresses;
 import gavel.node.port.Unread;
+import gavel.protocol.Cluster;
+import gavel.protocol.Moves;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.PinnedTrust;
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -20,11 +25,14 @@ import io.vertx.core.net.TrustOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 
 /**
- * Passes the board's two questions on to this validator's other shards, so that the page talks to one host. It reaches
- * no other address, and no other path.
+ * Passes the board's two questions on to this validator's other shards, so that the page talks to one host. Where its
+ * own process is down, another validator's gives the status, which names who is missing. It reaches no other path.
  */
 final class ShardRelay {
     private static final String ROUTE =
@@ -35,18 +43,23 @@ final class ShardRelay {
 
     private record Relayed(int status, Buffer body) {}
 
-    private final Roster.Member member;
-    private final HttpClient client;
+    private final Vertx vertx;
+    private final Cluster cluster;
+    private final int validator;
+    private final Moves moves;
+    private final Map<Integer, HttpClient> clients = new HashMap<>();
     private final Addresses addresses = new Addresses();
 
-    ShardRelay(Vertx vertx, Roster.Member member) {
-        this.member = member;
-        this.client = vertx.createHttpClient(
-                new HttpClientOptions()
-                        .setSsl(true)
-                        .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(member)))
-                        .setVerifyHost(false),
-                new PoolOptions().setHttp1MaxSize(CONNECTIONS).setMaxWaitQueueSize(MOST_WAITING));
+    /** By shard, the validator that is asked for its status. It is this one, until its process there fails to answer. */
+    private final int[] informants;
+
+    ShardRelay(Vertx vertx, Cluster cluster, int validator, Moves moves) {
+        this.vertx = vertx;
+        this.cluster = cluster;
+        this.validator = validator;
+        this.moves = moves;
+        this.informants = new int[cluster.shards()];
+        Arrays.fill(informants, validator);
     }
 
     void mount(Router router) {
@@ -55,11 +68,13 @@ final class ShardRelay {
 
     private void relay(RoutingContext http) {
         int shard = Integer.parseInt(http.pathParam("shard"));
-        if (shard >= member.endpoints().size()) {
+        if (shard >= cluster.shards()) {
             http.fail(404);
             return;
         }
-        Roster.Endpoint endpoint = member.endpoints().get(shard);
+        boolean isStatus = http.pathParam("path").equals(Urls.STATUS);
+        int asked = isStatus ? informants[shard] : validator;
+        Roster.Endpoint endpoint = moves.endpoint(asked, shard);
         String query = http.request().query();
         RequestOptions request = new RequestOptions()
                 .setMethod(HttpMethod.GET)
@@ -74,20 +89,45 @@ final class ShardRelay {
                         addresses.connect(
                                 endpoint.host(),
                                 action -> loop.runOnContext(_ -> action.run()),
-                                address -> ask(request, new InetSocketAddress(address, endpoint.apiPort())),
+                                address -> ask(asked, request, new InetSocketAddress(address, endpoint.apiPort())),
                                 _ -> {}),
                         loop)
                 .onSuccess(reply -> {
+                    if (asked != validator) {
+                        returnIfBack(shard, reply);
+                    }
                     http.response().setStatusCode(reply.status()).putHeader(HttpHeaders.CONTENT_TYPE, Urls.WIRE_TYPE);
                     Unread.end(http, reply.body());
                 })
                 .onFailure(_ -> {
+                    if (isStatus && informants[shard] == asked) {
+                        informants[shard] = asked % cluster.size() + 1;
+                    }
                     http.response().setStatusCode(502);
                     Unread.end(http);
                 });
     }
 
-    private CompletionStage<Relayed> ask(RequestOptions request, InetSocketAddress at) {
+    private void returnIfBack(int shard, Relayed reply) {
+        try {
+            if (Wire.decode(Status.class, reply.body().getBytes()).voting().contains(validator)) {
+                informants[shard] = validator;
+            }
+        } catch (MalformedException _) {
+            informants[shard] = informants[shard] % cluster.size() + 1;
+        }
+    }
+
+    private CompletionStage<Relayed> ask(int asked, RequestOptions request, InetSocketAddress at) {
+        HttpClient client = clients.computeIfAbsent(
+                asked,
+                _ -> vertx.createHttpClient(
+                        new HttpClientOptions()
+                                .setSsl(true)
+                                .setTrustOptions(TrustOptions.wrap(
+                                        PinnedTrust.of(cluster.roster().member(asked))))
+                                .setVerifyHost(false),
+                        new PoolOptions().setHttp1MaxSize(CONNECTIONS).setMaxWaitQueueSize(MOST_WAITING)));
         return client.request(new RequestOptions(request).setServer(SocketAddress.inetSocketAddress(at)))
                 .compose(sent ->
                         sent.send().compose(reply -> reply.body().map(body -> new Relayed(reply.statusCode(), body))))

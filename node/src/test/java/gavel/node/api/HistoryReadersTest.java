@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,7 +94,12 @@ class HistoryReadersTest {
     void restartWithNothingInMemory() throws Exception {
         nodes.removeLast().close();
         nodes.add(Node.start(
-                roster.config(1), this::watched, (_, _) -> true, (_, _) -> {}, _ -> onTheirWay.decrementAndGet() >= 0));
+                roster.config(1),
+                Optional.empty(),
+                this::watched,
+                (_, _) -> true,
+                (_, _) -> {},
+                _ -> onTheirWay.decrementAndGet() >= 0));
         http = HttpClient.newBuilder().sslContext(PlainHttp.tls(cluster)).build();
         LocalRoster.await(
                 "it has caught up", () -> get(Urls.result(Digest.ZERO)).join() == 404);

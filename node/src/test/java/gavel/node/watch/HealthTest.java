@@ -18,6 +18,7 @@ class HealthTest {
         "true, false, false, 3, short of memory",
         "true, false, false, 3, waiting for its disk",
         "true, false, false, 3, cut off from the log",
+        "true, false, false, 3, replaced",
         "false, true, false, 0, recovering"
     })
     void onlyAReadyProcessIsCalledReady(boolean active, boolean refilling, boolean sealed, int voting, String state) {
@@ -29,6 +30,7 @@ class HealthTest {
                 1,
                 0,
                 active,
+                Optional.of(state.equals("replaced")),
                 refilling,
                 sealedEarly,
                 state.equals("short of memory"),

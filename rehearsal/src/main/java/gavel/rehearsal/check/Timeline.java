@@ -31,7 +31,7 @@ public final class Timeline {
     /**
      * The cluster from one moment until the next change.
      *
-     * @param honestQuorum honest validators, at least a quorum, that reach each other and know the close has passed
+     * @param honestQuorum honest validators, at least a quorum with the spares, that reach each other and know the close has passed
      * @param couldOpen whether any quorum, liars included, reaches each other after the close
      * @param takesBids whether a quorum of honest validators reach each other, and have yet to see the close
      */
@@ -192,9 +192,11 @@ public final class Timeline {
                             .count()
                     >= day.threshold();
             side.removeIf(validator -> conditions.lies(validator).isEmpty() && atMs + conditions.skewMs(validator) < 0);
-            couldOpen |= side.size() >= day.threshold();
+            // Spares come too late to be counted on for bids, but the results are due as if they had come at once.
+            int needed = day.threshold() - (atMs < 0 ? 0 : conditions.spares());
+            couldOpen |= side.size() >= needed;
             side.removeIf(validator -> !conditions.lies(validator).isEmpty());
-            honestQuorum = side.size() >= day.threshold() ? side : honestQuorum;
+            honestQuorum = side.size() >= needed ? side : honestQuorum;
         }
         return new State(running, honestQuorum, couldOpen, takesBids);
     }

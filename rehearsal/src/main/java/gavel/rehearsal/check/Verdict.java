@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -53,14 +54,15 @@ public record Verdict(
     /** Merges the findings of all of a day's slices. CPU per bid is left out unless every process's usage is there. */
     public static Verdict merge(
             Timeline timeline, List<Findings> slices, List<Usage> usage, boolean usageIsWhole, long clockSlackMs) {
-        return merge(Breaches.none(), timeline, slices, usage, usageIsWhole, clockSlackMs);
+        return merge(Breaches.none(), timeline, slices, true, usage, usageIsWhole, clockSlackMs);
     }
 
-    /** The same, adding to the breaches that are already known. */
+    /** The same, adding to the breaches that are already known. Some slices may be missing. */
     public static Verdict merge(
             Breaches breaches,
             Timeline timeline,
             List<Findings> slices,
+            boolean slicesAreAll,
             List<Usage> usage,
             boolean usageIsWhole,
             long clockSlackMs) {
@@ -76,7 +78,7 @@ public record Verdict(
             breaches.addAll(slice.breaches());
             slice.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
         }
-        checkWinners(slices, breaches);
+        checkWinners(slices, slicesAreAll, breaches);
         List<Served> served =
                 slices.stream().flatMap(slice -> slice.served().stream()).toList();
         checkTimes(timeline, served, clockSlackMs, breaches);
@@ -126,20 +128,29 @@ public record Verdict(
                 Waits.percentiles(waits.bySecond()));
     }
 
-    private static void checkWinners(List<Findings> slices, Breaches breaches) {
+    /** A slice that is missing may have a lot's winner, so the others can only show that one of their own has won wrongly. */
+    private static void checkWinners(List<Findings> slices, boolean slicesAreAll, Breaches breaches) {
         if (slices.stream().map(Findings::resultsDigest).distinct().count() > 1) {
             breaches.add(Promise.WINNER, "the load hosts", "did not all see the same results");
+        }
+        Map<String, Contender> best = new TreeMap<>();
+        slices.forEach(slice -> slice.contenders().forEach(bid -> best.merge(bid.lot(), bid, Contender::better)));
+        Set<String> wonHere = slices.stream()
+                .flatMap(slice -> slice.contenders().stream())
+                .filter(Contender::named)
+                .map(Contender::lot)
+                .collect(Collectors.toSet());
+        best.values().stream()
+                .filter(bid -> !bid.named() && (slicesAreAll || wonHere.contains(bid.lot())))
+                .forEach(bid -> breaches.add(
+                        Promise.WINNER, "lot " + bid.lot(), "should go to row", bid.row() + " for " + bid.amount()));
+        if (!slicesAreAll) {
+            return;
         }
         Map<String, LotSums> divisible = new TreeMap<>();
         slices.forEach(slice -> slice.divisibleLots()
                 .forEach(sums -> divisible.merge(sums.terms().lot(), sums, LotSums::plus)));
         divisible.values().forEach(sums -> sums.check(breaches));
-        Map<String, Contender> best = new TreeMap<>();
-        slices.forEach(slice -> slice.contenders().forEach(bid -> best.merge(bid.lot(), bid, Contender::better)));
-        best.values().stream()
-                .filter(bid -> !bid.named())
-                .forEach(bid -> breaches.add(
-                        Promise.WINNER, "lot " + bid.lot(), "should go to row", bid.row() + " for " + bid.amount()));
         long unexplained = slices.getFirst().soldLots()
                 - best.values().stream().filter(Contender::named).count();
         if (unexplained > 0) {

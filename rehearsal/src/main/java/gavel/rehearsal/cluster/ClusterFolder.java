@@ -3,12 +3,14 @@ package gavel.rehearsal.cluster;
 import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.keys.KeyFolder;
+import gavel.node.store.DataFolder;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.protocol.Roster.Endpoint;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.KeyFile;
+import gavel.rehearsal.files.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,17 +118,38 @@ public record ClusterFolder(Path dir) {
         return dir.resolve("exchange.key");
     }
 
-    /** Every process, or those on one host. */
+    /** Every process, or those on one host. A spare is in {@link DataFolder#NO_SHARD}. */
     public List<Peer> processes(Predicate<String> onHost) {
         Roster roster = roster();
+        List<Endpoint> spares = spares();
         return IntStream.rangeClosed(1, roster.members().size())
                 .boxed()
-                .flatMap(validator -> IntStream.range(0, roster.shards()).mapToObj(shard -> new Peer(validator, shard)))
-                .filter(peer -> onHost.test(roster.member(peer.validator())
-                        .endpoints()
-                        .get(peer.shard())
+                .flatMap(validator -> IntStream.range(spares.isEmpty() ? 0 : DataFolder.NO_SHARD, roster.shards())
+                        .mapToObj(shard -> new Peer(validator, shard)))
+                .filter(peer -> onHost.test((peer.shard() == DataFolder.NO_SHARD
+                                ? spares.get(peer.validator() - 1)
+                                : roster.member(peer.validator()).endpoints().get(peer.shard()))
                         .host()))
                 .toList();
+    }
+
+    /** Gives each validator a spare, at the address that a shard after the last would have. */
+    public void placeSpares(Function<Peer, Endpoint> addresses) throws IOException {
+        Roster roster = roster();
+        JsonFiles.write(
+                sparesFile(),
+                IntStream.rangeClosed(1, roster.members().size())
+                        .mapToObj(validator -> addresses.apply(new Peer(validator, roster.shards())))
+                        .toList());
+    }
+
+    /** Validator 1's first, or none. */
+    public List<Endpoint> spares() {
+        return Files.exists(sparesFile()) ? List.of(JsonFiles.read(sparesFile(), Endpoint[].class)) : List.of();
+    }
+
+    private Path sparesFile() {
+        return dir.resolve("spares.json");
     }
 
     /** Gives every process a new address, after the ceremony. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -52,7 +53,13 @@ public final class EmbeddedCluster implements AutoCloseable {
         this.folder = folder;
         for (NodeConfig config : holdCeremony(folder)) {
             int validator = nodes.size() + 1;
-            nodes.add(Node.start(config, wrap, (_, _) -> true, sockets, request -> requests.test(validator, request)));
+            nodes.add(Node.start(
+                    config,
+                    Optional.empty(),
+                    wrap,
+                    (_, _) -> true,
+                    sockets,
+                    request -> requests.test(validator, request)));
         }
         while (!nodes.stream().allMatch(node -> node.health().ready())) {
             Thread.sleep(10);

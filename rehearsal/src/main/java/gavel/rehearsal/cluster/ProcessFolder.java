@@ -3,6 +3,8 @@ package gavel.rehearsal.cluster;
 import gavel.core.host.Peer;
 import gavel.node.Jvm;
 import gavel.node.NodeConfig;
+import gavel.node.SpareConfig;
+import gavel.node.store.DataFolder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,12 +17,43 @@ public record ProcessFolder(Peer peer, Path dir) {
     static ProcessFolder under(Path work, Peer peer) {
         return new ProcessFolder(
                 peer,
-                work.toAbsolutePath().resolve("validator-" + peer.validator()).resolve("shard-" + peer.shard()));
+                work.toAbsolutePath().resolve("validator-" + peer.validator()).resolve(name(peer)));
+    }
+
+    static String name(Peer peer) {
+        return peer.shard() == DataFolder.NO_SHARD ? "spare" : "shard-" + peer.shard();
+    }
+
+    boolean isSpare() {
+        return peer.shard() == DataFolder.NO_SHARD;
+    }
+
+    /** A spare's fencing command confirms only a shard for which this file exists. */
+    Path fenced(String shard) {
+        return dir.resolve("fenced-" + shard);
     }
 
     void create(ClusterFolder cluster) throws IOException {
         Files.createDirectories(dir);
         int validator = peer.validator();
+        if (isSpare()) {
+            SpareConfig.FORMAT.write(
+                    config(),
+                    new SpareConfig(
+                            cluster.clusterFile(validator),
+                            cluster.keys(validator),
+                            data(),
+                            cluster.spares().get(validator - 1),
+                            Optional.empty(),
+                            Optional.of(NodeConfig.ANY_LOOPBACK_PORT),
+                            Optional.of(List.of(
+                                    "/usr/bin/env",
+                                    "test",
+                                    "-e",
+                                    fenced("{shard}").toString())),
+                            Optional.empty()));
+            return;
+        }
         NodeConfig.FORMAT.write(
                 config(),
                 new NodeConfig(

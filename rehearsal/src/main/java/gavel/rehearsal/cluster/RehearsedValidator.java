@@ -7,8 +7,11 @@ import gavel.node.Jvm;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.Seat;
+import gavel.node.SpareConfig;
 import gavel.node.keys.KeyCeremony;
 import gavel.node.keys.KeyFolder;
+import gavel.node.spare.Spare;
+import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.lies.Liar;
@@ -20,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -49,11 +53,7 @@ public final class RehearsedValidator {
         Jvm.loadVectorApi();
         try {
             new RehearsedValidator()
-                    .run(
-                            Mode.valueOf(args[0]),
-                            Integer.parseInt(args[1]),
-                            NodeConfig.read(Path.of(args[2])),
-                            Path.of(args[3]));
+                    .run(Mode.valueOf(args[0]), Integer.parseInt(args[1]), Path.of(args[2]), Path.of(args[3]));
             System.exit(0);
         } catch (Exception e) {
             LoggerFactory.getLogger(RehearsedValidator.class).error("stopping", e);
@@ -61,7 +61,7 @@ public final class RehearsedValidator {
         }
     }
 
-    private void run(Mode mode, int validator, NodeConfig config, Path roster) throws Exception {
+    private void run(Mode mode, int validator, Path file, Path roster) throws Exception {
         BufferedReader supervisor = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         obey(supervisor);
         Thread.ofPlatform().name("supervisor").daemon().start(() -> {
@@ -69,26 +69,42 @@ public final class RehearsedValidator {
                 obey(supervisor);
             }
         });
+        if (SpareConfig.FORMAT.matches(file)) {
+            SpareConfig config = SpareConfig.read(file);
+            await(config.cluster());
+            Spare.Relief relief = Spare.standBy(config, RehearsedValidator::faultless);
+            serve(validator, relief.config(), config.endpoint(), relief.headStart());
+            return;
+        }
+        NodeConfig config = NodeConfig.read(file);
         setUp(config, roster);
         if (mode != Mode.CEREMONY) {
-            Peer self = new Peer(validator, config.shard());
-            sockets.takeClientsAt(ClusterFile.ROSTER
-                    .read(roster)
-                    .member(validator)
-                    .endpoints()
-                    .get(config.shard())
-                    .apiPort());
-            Node node = Node.start(
-                    config,
-                    host -> wrap(host, self, config),
-                    this::hears,
-                    sockets,
-                    new Sitting(() -> handicap.lies())::passes);
-            slowWith(node::slowDisk);
-            node.serveMetrics(config);
-            node.lendStore();
-            node.warmUp(RehearsedValidator::faultless);
-            node.awaitStop();
+            Roster.Member own = ClusterFile.ROSTER.read(roster).member(validator);
+            serve(validator, config, own.endpoints().get(config.shard()), Optional.empty());
+        }
+    }
+
+    private void serve(int validator, NodeConfig config, Roster.Endpoint endpoint, Optional<Node.HeadStart> headStart)
+            throws IOException {
+        Peer self = new Peer(validator, config.shard());
+        sockets.takeClientsAt(endpoint.apiPort());
+        Node node = Node.start(
+                config,
+                headStart,
+                host -> wrap(host, self, config),
+                this::hears,
+                sockets,
+                new Sitting(() -> handicap.lies())::passes);
+        slowWith(node::slowDisk);
+        node.serveMetrics(config);
+        node.lendStore();
+        node.warmUp(RehearsedValidator::faultless);
+        node.awaitStop();
+    }
+
+    private static void await(Path clusterFile) throws InterruptedException {
+        while (!Files.exists(clusterFile)) {
+            Thread.sleep(50);
         }
     }
 
@@ -97,9 +113,7 @@ public final class RehearsedValidator {
             KeyCeremony.run(config, ClusterFile.ROSTER.read(roster), System.out::println);
             return;
         }
-        while (!Files.exists(config.cluster())) {
-            Thread.sleep(50);
-        }
+        await(config.cluster());
         // This does nothing after the first time, so a wiped disk is not passed off as a new one.
         Node.genesis(config);
     }

@@ -28,6 +28,7 @@ final class SupervisedProcess {
     private @Nullable Process process;
     private Handicap handicap = Handicap.NONE;
     private boolean paused;
+    private boolean fenced;
     private boolean stopped;
     private long runPercent = 100;
     private boolean retired;
@@ -47,7 +48,7 @@ final class SupervisedProcess {
     }
 
     synchronized void start(Mode mode) throws IOException {
-        if (retired || (process != null && process.isAlive())) {
+        if (retired || fenced || (process != null && process.isAlive())) {
             return;
         }
         kill();
@@ -75,6 +76,11 @@ final class SupervisedProcess {
     synchronized void apply(Fault fault) throws IOException, InterruptedException {
         switch (fault.action()) {
             case KILL -> kill();
+            case FENCE -> {
+                // A kill would reset its connections, which a machine without power does not.
+                fenced = true;
+                setStopped(true);
+            }
             case START -> start(Mode.RUN);
             case WIPE -> {
                 requireKilled(fault);
@@ -175,7 +181,7 @@ final class SupervisedProcess {
     }
 
     private void setStopped(boolean stop) {
-        if (process != null && stop != stopped) {
+        if (process != null && stop != stopped && (stop || !fenced)) {
             Signals.setStopped(process, stop);
             stopped = stop;
         }

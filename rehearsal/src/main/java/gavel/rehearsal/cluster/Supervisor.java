@@ -32,6 +32,9 @@ public final class Supervisor implements AutoCloseable {
     private static final long THROTTLE_TICK_MS = 2;
     private static final long SAMPLE_MS = 100;
 
+    /** A fence is another host's to do, by its own clock. */
+    private static final long SURELY_OFF_MS = 1_000;
+
     private final List<SupervisedProcess> processes = new ArrayList<>();
     private final Map<SupervisedProcess, NavigableMap<Long, Long>> cpuMsByTime = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -131,8 +134,7 @@ public final class Supervisor implements AutoCloseable {
         Files.createDirectories(dir);
         for (SupervisedProcess process : processes) {
             ProcessFolder folder = process.folder();
-            String name = "validator-" + folder.peer().validator() + "-shard-"
-                    + folder.peer().shard() + ".log";
+            String name = "validator-" + folder.peer().validator() + "-" + ProcessFolder.name(folder.peer()) + ".log";
             if (Files.exists(folder.log())) {
                 byte[] log = Files.readAllBytes(folder.log());
                 Files.write(dir.resolve(name), Arrays.copyOfRange(log, Math.max(0, log.length - maxBytes), log.length));
@@ -167,6 +169,14 @@ public final class Supervisor implements AutoCloseable {
         Conditions conditions = new Conditions(day.validators());
         for (int i = 0; i < faults.size(); i++) {
             Fault fault = faults.resolved(i);
+            if (process.folder().isSpare()
+                    && fault.action() == Fault.Action.FENCE
+                    && fault.validators().contains(validator)) {
+                clock.sleepUntilMs(fault.atMs() + SURELY_OFF_MS);
+                for (int shard : fault.shards()) {
+                    Files.write(process.folder().fenced(String.valueOf(shard)), new byte[0]);
+                }
+            }
             if (!fault.reaches(process.folder().peer().shard())) {
                 continue;
             }

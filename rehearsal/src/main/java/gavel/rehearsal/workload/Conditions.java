@@ -1,5 +1,6 @@
 package gavel.rehearsal.workload;
 
+import gavel.node.spare.Spare;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 public final class Conditions {
     private final int validators;
     private final Set<Integer> killed = new HashSet<>();
+    private final Set<Integer> fenced = new HashSet<>();
     private final Set<Integer> paused = new HashSet<>();
     private final List<List<Integer>> muted = new ArrayList<>();
     private final List<List<Integer>> deafened = new ArrayList<>();
@@ -38,6 +40,7 @@ public final class Conditions {
                 killed.addAll(named);
                 named.forEach(paused::remove);
             }
+            case FENCE -> fenced.addAll(named);
             case START -> named.forEach(killed::remove);
             case PAUSE ->
                 named.stream().filter(validator -> !killed.contains(validator)).forEach(paused::add);
@@ -68,7 +71,15 @@ public final class Conditions {
     }
 
     public boolean running(int validator) {
-        return !killed.contains(validator) && !paused.contains(validator) && !silent(validator);
+        return !killed.contains(validator)
+                && !fenced.contains(validator)
+                && !paused.contains(validator)
+                && !silent(validator);
+    }
+
+    /** How many of the fenced machines can have a spare in their place. */
+    public int spares() {
+        return Math.min(fenced.size(), Spare.MOST_IN_A_SHARD);
     }
 
     public boolean silent(int validator) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *
  * @param validators counted from 1
  * @param afterLeader further validators, each as a number of places after the log's leader: 0 is the leader
- * @param shards the only shards whose processes a kill or a silence reaches, or none for all
+ * @param shards the only shards whose processes a kill, a fence or a silence reaches, or none for all
  */
 public record Fault(
         long atMs,
@@ -58,6 +58,7 @@ public record Fault(
 
     public enum Action {
         KILL,
+        FENCE,
         START,
         WIPE,
         SNAPSHOT,
@@ -205,6 +206,9 @@ public record Fault(
             throw row.wrong(
                     "validators", "numbers, because " + row.text("value") + " begins before the log has a leader");
         }
+        if (action == Action.FENCE && !afterLeader.isEmpty()) {
+            throw row.wrong("validators", "numbers, because every host must agree on which machines are off");
+        }
         if (action == Action.FORGET && row.whole("value") < SHORTEST_IDLE_MS) {
             throw row.wrong("value", "an idle time of at least " + SHORTEST_IDLE_MS + " ms");
         }
@@ -218,10 +222,13 @@ public record Fault(
     private static List<Integer> shards(CsvReader.Row row, Action action) {
         String numbers = row.text("shards").strip();
         if (numbers.isEmpty()) {
+            if (action == Action.FENCE) {
+                throw row.wrong("shards", "the shards of the machines that are fenced");
+            }
             return List.of();
         }
-        if (action != Action.KILL && action != Action.SILENCE) {
-            throw row.wrong("shards", "empty, except in a kill or a silence");
+        if (action != Action.KILL && action != Action.FENCE && action != Action.SILENCE) {
+            throw row.wrong("shards", "empty, except in a kill, a fence or a silence");
         }
         List<String> each = List.of(numbers.split(" +", -1));
         if (!each.stream().allMatch(number -> number.matches("\\d{1,9}"))) {

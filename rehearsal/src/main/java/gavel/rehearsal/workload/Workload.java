@@ -83,6 +83,10 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         return accounts.stream().anyMatch(account -> account.trader() != TraderKind.NONE);
     }
 
+    public boolean needsSpares() {
+        return faults.stream().anyMatch(fault -> fault.action() == Fault.Action.FENCE);
+    }
+
     /** This day with more accounts, each like {@code model} and named after it with a number. */
     public Workload plusAccounts(int count, AccountRow model) {
         List<AccountRow> all = new ArrayList<>(accounts);

@@ -1,0 +1,216 @@
+package gavel.node.spare;
+
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.recovery.Takeover;
+import gavel.crypto.group.Group;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
+import gavel.node.Release;
+import gavel.node.Seat;
+import gavel.node.SpareConfig;
+import gavel.node.host.ProcessHost;
+import gavel.node.keys.KeyFolder;
+import gavel.node.store.DataFolder;
+import gavel.node.store.DiskStore;
+import gavel.node.warm.WarmUp;
+import gavel.node.watch.Health;
+import gavel.node.watch.Metrics;
+import gavel.node.watch.MetricsServer;
+import gavel.node.watch.Monitor;
+import gavel.node.watch.Warming;
+import gavel.node.watch.Warmth;
+import gavel.protocol.Cluster;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.log.Chain;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A process that is in no shard yet. It warms up and follows the log, until a fence or its administrator gives it one. */
+public final class Spare implements Warming, AutoCloseable {
+    /** A process votes beside no more spares than this that have yet to refill. */
+    public static final int MOST_IN_A_SHARD = 2;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Spare.class);
+    private static final Duration PERIOD = Duration.ofMillis(100);
+
+    /** What to start the node with. */
+    public record Relief(NodeConfig config, Optional<Node.HeadStart> headStart) {}
+
+    private final SpareConfig config;
+    private final Cluster cluster;
+    private final int validator;
+    private final Lookout lookout;
+    private final DiskStore store;
+    private final Follower follower;
+    private final ExecutorService fences = Executors.newVirtualThreadPerTaskExecutor();
+    private final LongAdder failedFences = new LongAdder();
+    private final CompletableFuture<Void> storeFailed = new CompletableFuture<>();
+    private final Deque<Runnable> closers = new ArrayDeque<>();
+    private volatile Warmth warmth = Warmth.SKIPPED;
+
+    private Spare(SpareConfig config) {
+        this.config = config;
+        this.cluster = ClusterFile.read(config.cluster());
+        KeyFolder keys = KeyFolder.open(config.keys());
+        // A takeover is no time to learn that the share is missing.
+        keys.share(cluster);
+        this.validator = keys.validatorIn(cluster.roster());
+        this.lookout = new Lookout(cluster);
+        this.store = new DiskStore(
+                new DataFolder(config.data()).open(cluster, new Peer(validator, DataFolder.NO_SHARD)),
+                Runnable::run,
+                storeFailed::completeExceptionally,
+                _ -> {});
+        this.follower = new Follower(cluster, validator, keys.signingKey(), lookout, store);
+        closers.addAll(List.of(follower::stop, fences::shutdownNow, lookout::close, store::close));
+    }
+
+    /**
+     * Returns once the spare has a shard, which after a restart it may have at once.
+     *
+     * @param wrap as for {@link Node#warmUp(BiFunction)}
+     */
+    public static Relief standBy(SpareConfig config, BiFunction<Seat, Host, Host> wrap)
+            throws IOException, InterruptedException {
+        Optional<Node.HeadStart> headStart = Optional.empty();
+        if (config.post().isEmpty()) {
+            NodeConfig.requireApart(config.keys(), config.data());
+            Group.warmUp();
+            try (Spare spare = new Spare(config)) {
+                spare.serveMetrics();
+                spare.store.prepareLog();
+                spare.closers.push(WarmUp.start(spare, wrap)::close);
+                headStart = Optional.of(spare.awaitPost());
+            }
+        }
+        SpareConfig.Post post = config.post().orElseThrow();
+        NodeConfig own = config.in(post.shard());
+        if (post.takeover().isPresent()) {
+            Node.takeOver(own, post.takeover().get());
+            config.post(post.shard(), Optional.empty());
+        }
+        return new Relief(own, headStart);
+    }
+
+    @Override
+    public boolean mayPractise() {
+        return true;
+    }
+
+    @Override
+    public boolean closesWithin(Duration soon) {
+        return follower.nextCloseNs() < ProcessHost.systemWallNs() + soon.toNanos();
+    }
+
+    @Override
+    public void warmth(Warmth reached) {
+        warmth = reached;
+    }
+
+    @Override
+    public void close() {
+        while (!closers.isEmpty()) {
+            closers.pop().run();
+        }
+    }
+
+    private Node.HeadStart awaitPost() throws IOException, InterruptedException {
+        LOG.info(
+                "gavel {} is the spare of validator {} of {}, {}",
+                Release.VERSION,
+                validator,
+                cluster.roster().name(),
+                config.fence()
+                        .map(words -> "and fences with " + words.getFirst())
+                        .orElse("and acts only when told to"));
+        Optional<Vigil> vigil = config.fence()
+                .map(command -> new Fence(command, config.fenceTimeout()))
+                .map(fence -> new Vigil(cluster, validator, lookout, (host, shard) -> begin(fence, host, shard)));
+        while (config.post().isEmpty()) {
+            Thread.sleep(PERIOD);
+            requireStore();
+            if (vigil.isEmpty()) {
+                // The lookout asks only about what is being looked at.
+                whereOwnIsSilent();
+            }
+            vigil.ifPresent(it -> it.look(System.nanoTime(), closesWithin(Monitor.NEAR_A_CLOSE))
+                    .ifPresent(shard -> config.post(shard, Optional.of(Takeover.GONE))));
+        }
+        Chain chain = follower.stop();
+        LOG.warn(
+                "taking over shard {}, with {} blocks of the log",
+                config.post().orElseThrow().shard(),
+                chain.height());
+        CompletableFuture<Void> synced = new CompletableFuture<>();
+        store.afterSync(() -> synced.complete(null));
+        CompletableFuture.anyOf(synced, storeFailed).exceptionally(_ -> null).join();
+        requireStore();
+        return new Node.HeadStart(chain, warmth == Warmth.WARM);
+    }
+
+    private CompletableFuture<?> begin(Fence fence, String host, int shard) {
+        CompletableFuture<Void> confirmed = new CompletableFuture<>();
+        fences.execute(() -> {
+            try {
+                fence.confirm(host, shard);
+                confirmed.complete(null);
+            } catch (IOException | InterruptedException e) {
+                failedFences.increment();
+                confirmed.completeExceptionally(e);
+            }
+        });
+        return confirmed;
+    }
+
+    private void requireStore() throws IOException {
+        try {
+            storeFailed.getNow(null);
+        } catch (CompletionException e) {
+            throw new IOException(
+                    "the spare has stopped: " + storeFailed.exceptionNow().getMessage(), e);
+        }
+    }
+
+    /** One other process of each such shard, since the organisation then has no metrics of its own from there. */
+    private List<Health> whereOwnIsSilent() {
+        return IntStream.range(0, cluster.shards())
+                .filter(shard -> lookout.health(new Peer(validator, shard)).isEmpty())
+                .boxed()
+                .flatMap(shard -> Vigil.others(cluster, lookout, shard).stream().limit(1))
+                .toList();
+    }
+
+    /** Its metrics are all that shows of it, so it does not go without them as a node would. */
+    private void serveMetrics() throws IOException {
+        Metrics metrics = new Metrics();
+        metrics.gauge("warm", "Whether it has warmed up", () -> warmth == Warmth.WARM ? 1 : 0);
+        metrics.gauge("log_height", "Blocks of the control log applied", follower::height);
+        metrics.gauge("spare_failed_fences", "Fencing commands that failed or hung", failedFences::sum);
+        metrics.gauge(
+                "spare_shards_watched",
+                "Its validator's processes that answer it",
+                () -> IntStream.range(0, cluster.shards())
+                        .filter(shard ->
+                                lookout.health(new Peer(validator, shard)).isPresent())
+                        .count());
+        metrics.watchShards(cluster, this::whereOwnIsSilent);
+        MetricsServer server = new MetricsServer(
+                metrics, config.in(0).metricsAddress(config.endpoint().apiPort()));
+        closers.push(server::close);
+        LOG.info("metrics are served on port {}", server.port());
+    }
+}
