@@ -16,6 +16,7 @@ import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.roll.Extract;
 import java.nio.file.Path;
@@ -106,6 +107,29 @@ class ExtractsTest {
             venue.ok("exchange", "cancel", player.auction().name(), "--reason", "storm");
             await(() -> standby.knownAuctions().getLast().stage() == Stage.CANCELLED);
             assertThat(asked()).containsOnlyOnce("watch").doesNotContain("account-entries");
+        }
+    }
+
+    @Test
+    void aWatchedFolderNeedsNoSearchAfterTheSettlement() throws Exception {
+        Player late =
+                new Player(venue, "wind", 10_000, Instant.now().plusSeconds(15).truncatedTo(ChronoUnit.SECONDS));
+        Trader standby = new Trader(venue.newClient(), AccountFolder.open(late.bareKey(late.home)));
+        AuctionInfo auction = late.auction();
+        Bids bids = standby.bids(auction);
+        Bids main = new Trader(venue.newClient(), AccountFolder.open(late.home)).bids(auction);
+        var _ = main.place(List.of(Wish.of("north", new Money(100), Optional.empty(), "")), true, Progress.NONE);
+        try (Watch _ = standby.watch(true, changes::release)) {
+            await(() -> bids.stored().size() == 1);
+            venue.weather.asked.clear();
+            Thread.sleep(Duration.ofNanos(auction.closeNs() - Times.nowNs()).minusSeconds(2));
+            Futures.join(main.putBook(largeBook().subList(0, 2), Consent.of(Slip.Kind.values())));
+            await(() -> bids.storedStatement().auction().hasEnded());
+
+            assertThat(bids.refresh(Progress.NONE))
+                    .filteredOn(bid -> bid.lot().equals("east"))
+                    .hasSize(2);
+            assertThat(asked()).contains("fates").doesNotContain("account-entries");
         }
     }
 

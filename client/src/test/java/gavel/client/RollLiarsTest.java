@@ -234,8 +234,9 @@ class RollLiarsTest {
                     }
 
                     @Override
-                    public boolean keep(Extract extract, RollQuestion question) {
-                        return kept.add(extract);
+                    public Watch.Kept keep(Extract extract, RollQuestion question) {
+                        kept.add(extract);
+                        return Watch.Kept.ALL;
                     }
                 })
                 .start();

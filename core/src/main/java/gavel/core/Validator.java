@@ -51,6 +51,7 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.log.Chain;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -387,9 +389,18 @@ public final class Validator {
     }
 
     private List<Replica> replicasWithLines() {
-        return log.ledger().unsettled().stream()
-                .filter(Auction::hasLines)
-                .map(auction -> run(auction.id()).orElseThrow().lanes().replica())
+        return Stream.concat(
+                        log.ledger().unsettled().stream()
+                                .map(auction -> run(auction.id()).orElseThrow()),
+                        runs.values().stream()
+                                .filter(run -> run.isSettled()
+                                        && log.ledger()
+                                                .auction(run.auction().id())
+                                                .isEmpty())
+                                .sorted(Comparator.comparing(
+                                        run -> run.auction().id())))
+                .filter(run -> run.auction().hasLines())
+                .map(run -> run.lanes().replica())
                 .toList();
     }
 

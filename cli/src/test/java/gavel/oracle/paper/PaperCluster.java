@@ -144,7 +144,15 @@ final class PaperCluster {
 
     private Extract extract(RollQuestion question, long now) {
         Optional<Own> own = question.signed()
-                .flatMap(signed -> Own.of(cluster, 0, ledger, signed.key()))
+                .flatMap(signed -> Own.of(
+                        cluster,
+                        0,
+                        ledger,
+                        ledger.unsettled().stream()
+                                .filter(Auction::hasLines)
+                                .map(Auction::id)
+                                .toList(),
+                        signed.key()))
                 .map(bare -> bare.with(
                         holding -> lanes.get(holding.cursor().auction()).chains(holding.keys())));
         List<Entries> news = own.stream()

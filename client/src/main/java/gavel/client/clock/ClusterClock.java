@@ -10,6 +10,7 @@ import gavel.client.net.Call;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
+import gavel.protocol.roll.Hush;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -71,9 +72,14 @@ public final class ClusterClock {
         return recent.stream().map(ClockReading::bounds).toList();
     }
 
-    /** A time that has passed by a quorum's last reading, which must exist. If that was slow and had none before it, this asks once more. */
+    /**
+     * A time that has passed by a quorum's last reading, which must exist. If that was slow and had none before it, this asks once
+     * more. But around a close the cause is most likely the crowd, which second questions would slow further.
+     */
     public CompletableFuture<Long> checkedNs() {
         CompletableFuture<Boolean> checked = ofQuorum().orElseThrow().isLoose()
+                        && client.rolls().lastSeen().stream()
+                                .noneMatch(it -> Hush.PROGRAMS.covers(it.closeNs(), guessNs()))
                 ? ask(cluster.quorum())
                         .handle((_, _) -> true)
                         .completeOnTimeout(false, SECOND_READING_MS, TimeUnit.MILLISECONDS)

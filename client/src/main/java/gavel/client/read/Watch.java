@@ -7,7 +7,6 @@ import gavel.client.net.Call;
 import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.roll.Extract;
@@ -40,7 +39,6 @@ public final class Watch implements AutoCloseable {
     /** A view that is so much older than it should be is not called current, and a page then leaves its validator. */
     private static final Duration LATE = Duration.ofSeconds(5);
 
-    private static final Duration CLOSING = Duration.ofSeconds(3);
     private static final Duration LOOK = Duration.ofSeconds(5);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(32);
     private static final Duration LONGEST_PROMPT_PAUSE = Duration.ofSeconds(8);
@@ -52,12 +50,17 @@ public final class Watch implements AutoCloseable {
     public interface Keeper {
         RollReader.Holder holder();
 
-        /**
-         * Says whether to go on with this watch. It must not if it could not keep all that the extract shows.
-         *
-         * @param question has the cursors that its entries follow
-         */
-        boolean keep(Extract extract, RollQuestion question);
+        /** @param question has the cursors that its entries follow */
+        Kept keep(Extract extract, RollQuestion question);
+    }
+
+    /** How much of an extract a keeper has taken. */
+    public enum Kept {
+        ALL,
+        /** It lacks entries of an auction that is closing, and will not ask for them at the worst time. */
+        PART,
+        /** The watch must begin anew. */
+        TOO_LITTLE
     }
 
     /** @param at when the validators' time was its {@link Extract#throughNs} */
@@ -100,7 +103,7 @@ public final class Watch implements AutoCloseable {
 
     /** The last extract, if the keeper has taken it whole and the next is not overdue. */
     public Optional<Extract> current() {
-        return latest().filter(Watch::isWhole);
+        return latest().filter(push -> push.throughNs() <= wholeNs.orElse(Long.MIN_VALUE));
     }
 
     /** The validators' time up to which the keeper has every entry with a receipt and every confirmed order, once it has any. */
@@ -108,18 +111,9 @@ public final class Watch implements AutoCloseable {
         return wholeNs;
     }
 
-    private static boolean isWhole(Extract push) {
-        return push.schedule().auctions().stream().noneMatch(it -> isClosing(it, push));
-    }
-
     /** Like {@link #current}, but the keeper may have left out the entries of an auction that is closing. */
     public Optional<Extract> latest() {
         return kept.filter(this::isRecent).map(Pushed::extract);
-    }
-
-    /** A keeper leaves such an auction's entries alone. Taking them can lead to a search or to questions for receipts, at the worst time. */
-    public static boolean isClosing(AuctionInfo auction, Extract push) {
-        return !auction.hasEnded() && push.throughNs() > auction.closeNs() - CLOSING.toNanos();
     }
 
     /** The validator that has lately shown that a quorum works, if one has. */
@@ -265,15 +259,16 @@ public final class Watch implements AutoCloseable {
                     new Pushed(validator, extract, came.minus(Duration.ofNanos(came.stopwatchNs() - ownNs))));
             Optional<Pushed> pushed = verified;
             hasPushed = true;
-            if (!closed && !keeper.keep(extract, moved)) {
+            Kept taken = closed ? Kept.PART : keeper.keep(extract, moved);
+            if (taken == Kept.TOO_LITTLE) {
                 kept = Optional.empty();
                 throw new CancellationException();
             }
             moved = moved.after(extract);
-            kept = pushed;
-            if (isWhole(extract)) {
+            if (taken == Kept.ALL) {
                 wholeNs = OptionalLong.of(Math.max(wholeNs.orElse(0), extract.throughNs()));
             }
+            kept = pushed;
         }
 
         void leave() {

@@ -110,6 +110,7 @@ record Extracts(Trader trader) {
     private boolean hear(Extract extract) {
         Optional<AccountInfo> account = hearAuctions(extract);
         account.ifPresent(trader.catalogue::hear);
+        trader.letGoOfPast();
         return account.isPresent();
     }
 
@@ -118,7 +119,6 @@ record Extracts(Trader trader) {
                 .map(Own::account)
                 .filter(info -> info.balance().account().equals(trader.name()))
                 .filter(_ -> trader.catalogue.hear(extract.schedule()));
-        trader.letGoOfPast();
         return account;
     }
 }

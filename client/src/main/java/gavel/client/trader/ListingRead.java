@@ -89,6 +89,25 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         }
     }
 
+    /**
+     * Takes a push's entries if they are all that the folder lacks, and says whether they were. It asks for none, nor for a receipt.
+     * The auction must be as that push has it, since one that shows it settled has the whole cut.
+     */
+    boolean takeOnly(Extracts.Shown shown) {
+        if (trader.stores.look(this::lacksNothing)) {
+            return true;
+        }
+        Optional<Own.Holding> holding = shown.extract().holding(auction.id());
+        int recalls = trader.stores.look(() -> store().words().recalls());
+        Optional<FoundEntries> found = holding.flatMap(it -> take(shown, it));
+        if (found.isPresent() && (auction.hasEnded() || !isNoNews(found.get()))) {
+            var _ = conclude(keep(found.get(), CompletableFuture.completedFuture(terms())));
+            advance(holding.orElseThrow().cursor(), recalls);
+            store().keepLearnt();
+        }
+        return found.isPresent();
+    }
+
     /** The entries of the extract that the folder lacks, if they are all that it lacks. */
     private Optional<FoundEntries> take(Extracts.Shown shown, Own.Holding holding) {
         boolean follows = trader.stores.look(() -> store().words().skipping().below() == 0

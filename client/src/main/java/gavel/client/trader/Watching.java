@@ -4,13 +4,19 @@ import gavel.client.read.RollReader;
 import gavel.client.read.Watch;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Keeps a folder current by a {@link Watch}. A push that shows nothing new costs nothing here. */
 final class Watching implements Watch.Keeper {
+    private static final Duration CLOSING = Duration.ofSeconds(3);
+
     private final Trader trader;
     private final Runnable changed;
     private Optional<Extract> last = Optional.empty();
@@ -27,11 +33,11 @@ final class Watching implements Watch.Keeper {
     }
 
     @Override
-    public synchronized boolean keep(Extract extract, RollQuestion question) {
+    public synchronized Watch.Kept keep(Extract extract, RollQuestion question) {
         if (last.filter(it ->
                         it.schedule().equals(extract.schedule()) && it.own().equals(extract.own()))
                 .isPresent()) {
-            return true;
+            return Watch.Kept.ALL;
         }
 
         // Otherwise a quorum says why the key is refused, or lists the auctions that the folder has missed.
@@ -40,12 +46,21 @@ final class Watching implements Watch.Keeper {
         if (shown.isEmpty()) {
             var _ = trader.auctions();
         }
-        List<AuctionInfo> taken = extract.schedule().auctions().stream()
-                .filter(it -> !Watch.isClosing(it, extract))
-                .toList();
-        boolean whole = new Extracts(trader).keep(taken, shown);
-        last = whole ? Optional.of(extract) : Optional.empty();
+        // A search or questions for receipts would come at the worst time, so these get only what the extract has.
+        Map<Boolean, List<AuctionInfo>> byIsClosing = extract.schedule().auctions().stream()
+                .filter(it -> !it.hasEnded() || extract.holding(it.id()).isPresent())
+                .collect(Collectors.partitioningBy(
+                        it -> it.stage() != Stage.OPEN || it.closeNs() - extract.throughNs() < CLOSING.toNanos()));
+        boolean whole = new Extracts(trader).keep(byIsClosing.getOrDefault(false, List.of()), shown);
+        Watch.Kept kept = whole ? Watch.Kept.ALL : Watch.Kept.TOO_LITTLE;
+        for (AuctionInfo auction : byIsClosing.getOrDefault(true, List.of())) {
+            if (whole && !new ListingRead(trader, auction).takeOnly(shown.orElseThrow())) {
+                kept = Watch.Kept.PART;
+            }
+        }
+        trader.letGoOfPast();
+        last = kept == Watch.Kept.ALL ? Optional.of(extract) : Optional.empty();
         changed.run();
-        return whole;
+        return kept;
     }
 }

@@ -14,12 +14,14 @@ import gavel.protocol.roll.Schedule;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -43,7 +45,7 @@ final class Clerk {
 
     private final Self self;
     private final Ledger ledger;
-    private final Supplier<List<Replica>> replicas;
+    private final Supplier<List<Replica>> inMemory;
 
     /** It is replaced and never changed. */
     private volatile Map<Digest, Chains> chains = Map.of();
@@ -52,16 +54,35 @@ final class Clerk {
     private List<Task<?>> waiting = new ArrayList<>();
     private boolean working;
 
-    /** @param replicas of the unsettled auctions with lines */
-    Clerk(Self self, Ledger ledger, Supplier<List<Replica>> replicas) {
+    /** @param inMemory of the auctions with lines, the unsettled ones first */
+    Clerk(Self self, Ledger ledger, Supplier<List<Replica>> inMemory) {
         this.self = self;
         this.ledger = ledger;
-        this.replicas = replicas;
+        this.inMemory = inMemory;
         self.heapSpace().whenForgotten(this::forget);
     }
 
+    /** Those of the unsettled auctions. */
     List<Replica> replicas() {
-        return replicas.get();
+        return inMemory.get().stream().filter(this::isUnsettled).toList();
+    }
+
+    /**
+     * The same, and those of the wanted auctions that are settled, and whose whole cuts are still here. A log that was handed over
+     * cannot tell who may read them.
+     */
+    List<Replica> replicasAnd(Predicate<Digest> wanted) {
+        return inMemory.get().stream()
+                .filter(replica -> isUnsettled(replica)
+                        || (wanted.test(replica.auction())
+                                && ledger.successor().isEmpty()
+                                && replica.isCut()
+                                && replica.lanes().stream().allMatch(lane -> lane.held() >= lane.goal())))
+                .toList();
+    }
+
+    private boolean isUnsettled(Replica replica) {
+        return ledger.auction(replica.auction()).isPresent();
     }
 
     /** For any thread. */
@@ -77,11 +98,12 @@ final class Clerk {
     <T> void roll(List<Asker> askers, Heights heights, Function<Roll, T> use, Consumer<T> then) {
         if (waiting.size() < MOST_WAITING) {
             Schedule schedule = Schedule.of(ledger);
+            Map<Digest, Chains> now = new LinkedHashMap<>();
+            replicasAnd(heights::names).forEach(replica -> now.put(replica.auction(), chainsOf(replica)));
+            List<Digest> auctions = List.copyOf(now.keySet());
             List<Optional<Own>> ledgerSays = new ArrayList<>(askers.size());
-            askers.forEach(asker ->
-                    ledgerSays.add(asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, key))));
-            Map<Digest, Chains> now = new HashMap<>();
-            replicas().forEach(replica -> now.put(replica.auction(), chainsOf(replica)));
+            askers.forEach(asker -> ledgerSays.add(
+                    asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, auctions, key))));
             waiting.add(new Task<>(
                     now.keySet(), () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));
             advance();
@@ -99,12 +121,14 @@ final class Clerk {
             return;
         }
 
-        // An auction that has ended meanwhile is chained no further, so its roll would lack entries.
-        List<Digest> unsettled = replicas().stream().map(Replica::auction).toList();
-        waiting.removeIf(task -> !unsettled.containsAll(task.auctions()));
+        // An auction that has left meanwhile is chained no further, so its roll would lack entries.
+        List<Replica> due = replicasAnd(
+                auction -> waiting.stream().anyMatch(task -> task.auctions().contains(auction)));
+        List<Digest> auctions = due.stream().map(Replica::auction).toList();
+        waiting.removeIf(task -> !auctions.containsAll(task.auctions()));
 
         List<Runnable> news = new ArrayList<>();
-        boolean caughtUp = gather(news);
+        boolean caughtUp = gather(due, news);
         List<Task<?>> tasks = caughtUp ? waiting : List.of();
         if (news.isEmpty() && tasks.isEmpty()) {
             return;
@@ -129,9 +153,9 @@ final class Clerk {
     }
 
     /** Says whether that was all. */
-    private boolean gather(List<Runnable> news) {
+    private boolean gather(List<Replica> due, List<Runnable> news) {
         int left = SLICE;
-        for (Replica replica : replicas()) {
+        for (Replica replica : due) {
             Chains into = chainsOf(replica);
             Map<LaneId, Integer> done = chained.computeIfAbsent(replica.auction(), _ -> new HashMap<>());
             for (Lane lane : replica.lanes()) {

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
-/** A batch's number for each lane of each unsettled auction. A lane that is not named is at 0. */
+/** A batch's number for each lane of each auction in a roll. A lane that is not named is at 0. */
 record Heights(Map<Digest, Map<LaneId, Integer>> byAuction) {
     static final Heights NONE = new Heights(Map.of());
 
@@ -46,6 +46,10 @@ record Heights(Map<Digest, Map<LaneId, Integer>> byAuction) {
                                 .map(lane -> new LaneMessage.Height(lane.getKey(), lane.getValue()))
                                 .toList()))
                 .toList();
+    }
+
+    boolean names(Digest auction) {
+        return byAuction.containsKey(auction);
     }
 
     Map<LaneId, Integer> in(Digest auction) {

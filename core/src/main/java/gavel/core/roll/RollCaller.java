@@ -2,6 +2,7 @@ package gavel.core.roll;
 
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
+import gavel.core.lane.Replica;
 import gavel.core.message.RollMessage;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
@@ -28,6 +29,7 @@ import java.util.function.Function;
  */
 final class RollCaller {
     private static final int MOST_ROUNDS = 6;
+    private static final int ROUNDS_WITH_SETTLED = 3;
 
     record Certified(Roll roll, Certificate certificate) {
         Rolls.Proof proof(int asker) {
@@ -48,6 +50,7 @@ final class RollCaller {
 
     private final BitSet answered = new BitSet();
     private final BitSet forgers = new BitSet();
+    private boolean isPush;
     private int rounds;
     private long roundNs;
     private boolean rolling;
@@ -73,6 +76,7 @@ final class RollCaller {
     /** Unless the answer is wanted at once, it spares the shard a first round that would often be in vain. */
     void start(boolean atOnce) {
         self.host().after(Timer.ROLL_LIFE.duration(), () -> finish(Optional.empty()));
+        isPush = !atOnce;
         if (atOnce) {
             beginRound(_ -> new RollMessage.Call(number, askers, true));
         } else {
@@ -99,7 +103,9 @@ final class RollCaller {
         int round = ++rounds;
         roundNs = self.host().monotonicNs();
         answered.clear();
-        Heights held = Heights.of(clerk.replicas(), lane -> Math.min(lane.held(), lane.goal()));
+        // Not all may have a settled auction in memory, so only a push names those, and only at first.
+        List<Replica> replicas = clerk.replicasAnd(_ -> isPush && round <= ROUNDS_WITH_SETTLED);
+        Heights held = Heights.of(replicas, lane -> Math.min(lane.held(), lane.goal()));
         self.broadcast(message.apply(held));
 
         rolling = true;

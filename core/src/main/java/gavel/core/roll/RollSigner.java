@@ -152,7 +152,7 @@ final class RollSigner {
     /** How far to count each lane, once all are held that far. A cut has every receipt, so it takes the place of the tips. */
     private Optional<Heights> heights(Heights tips, Heights wanted) {
         Map<Digest, Map<LaneId, Integer>> all = new HashMap<>();
-        for (Replica replica : clerk.replicas()) {
+        for (Replica replica : clerk.replicasAnd(wanted::names)) {
             Map<LaneId, Integer> heights = new HashMap<>();
             if (replica.isCut()) {
                 replica.lanes().forEach(lane -> heights.put(lane.id(), lane.goal()));

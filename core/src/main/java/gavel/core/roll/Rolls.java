@@ -80,7 +80,7 @@ public final class Rolls {
     private final Map<Kind, Gathering> gatherings = new EnumMap<>(Kind.class);
     private final Map<Long, RollCaller> callers = new HashMap<>();
 
-    /** The replicas are those of the unsettled auctions with lines. */
+    /** The replicas are those of the auctions with lines that are in memory, the unsettled ones first. */
     public Rolls(Self self, ControlLog log, Supplier<List<Replica>> replicas) {
         this.self = self;
         this.ledger = log.ledger();

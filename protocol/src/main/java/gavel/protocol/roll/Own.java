@@ -6,9 +6,9 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.KeyRights;
 import gavel.protocol.ledger.Account;
-import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Ledger;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,27 +18,28 @@ import java.util.function.Function;
  * What a roll tells the holder of one key.
  *
  * @param account with nothing held, since validators differ about that
- * @param holdings for each unsettled auction with lines in which the key may read the account's entries
+ * @param holdings for each unsettled auction with lines, and perhaps one that has just been settled, in which the key may read the account's entries
  */
 public record Own(AccountInfo account, List<Holding> holdings) {
     public record Holding(AuctionKeys keys, Cursor cursor) {}
 
-    /** All but the chains. It is empty unless the key may read an account of this shard. */
-    public static Optional<Own> of(Cluster cluster, int shard, Ledger ledger, VerifyingKey key) {
+    /** All but the chains, in these auctions. It is empty unless the key may read an account of this shard. */
+    public static Optional<Own> of(Cluster cluster, int shard, Ledger ledger, List<Digest> auctions, VerifyingKey key) {
         return ledger.account(key)
                 .filter(account -> KeyRights.objection(ledger, account, key).isEmpty())
                 .filter(account -> cluster.shardOf(account.name()) == shard)
                 .flatMap(account -> ledger.accountNumber(account.name()))
-                .map(number -> new Own(AccountInfo.of(ledger, number, Money.ZERO), holdings(ledger, number, key)));
+                .map(number ->
+                        new Own(AccountInfo.of(ledger, number, Money.ZERO), holdings(ledger, auctions, number, key)));
     }
 
-    private static List<Holding> holdings(Ledger ledger, int number, VerifyingKey key) {
+    private static List<Holding> holdings(Ledger ledger, List<Digest> auctions, int number, VerifyingKey key) {
         Account account = ledger.account(number);
         List<Holding> holdings = new ArrayList<>();
-        for (Auction auction : ledger.unsettled()) {
-            AuctionKeys keys = ledger.keys(account, auction.id());
-            if (auction.hasLines() && (account.key().equals(key) || keys.key().equals(key))) {
-                holdings.add(new Holding(keys, Cursor.start(auction.id())));
+        for (Digest auction : auctions) {
+            AuctionKeys keys = ledger.keys(account, auction);
+            if (account.key().equals(key) || keys.key().equals(key)) {
+                holdings.add(new Holding(keys, Cursor.start(auction)));
             }
         }
         return holdings;
