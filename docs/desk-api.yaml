@@ -7,6 +7,8 @@ info:
     call needs that token. The desk holds the key, seals the bids and verifies what validators say. Calls carry amounts
     in the clear, so never send them through a proxy.
 
+    Each of a firm's users has an address of its own, whose token is `NAME~SECRET`. A call beyond that user's rights gets 403.
+
     The statuses 400, 401, 403, 409, 413 and 503 mean that the bids are as they were. After any other failure that is not
     known. Status 200 alone confirms nothing: read the `conclusion`, a book's `verdict`, or a list's `caveats`.
 
@@ -28,7 +30,9 @@ paths:
       operationId: proof
       summary: Shows that the desk has this port, which any user can take once it stops. Check it on each new connection, before sending the token.
       security: []
-      parameters: [{name: challenge, in: query, required: true, description: Fresh random text., schema: {type: string}}]
+      parameters:
+        - {name: challenge, in: query, required: true, description: Fresh random text., schema: {type: string}}
+        - {name: user, in: query, description: "What the token has before its `~`, if it has one.", schema: {type: string}}
       responses:
         "200":
           description: The HMAC-SHA-256 of the challenge under the token, both as text, in hex.
@@ -132,7 +136,7 @@ paths:
   /api/files/{kind}:
     post:
       operationId: readFile
-      summary: Turns a CSV or xlsx file into an instruction. It sends nothing.
+      summary: Turns a CSV or xlsx file, or a bid document, into an instruction for `plan` and `send`. It sends nothing.
       parameters: [{$ref: "#/components/parameters/kind"}, {$ref: "#/components/parameters/name"}]
       requestBody: {required: true, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
       responses:
@@ -157,6 +161,14 @@ paths:
         "200":
           description: If it is `dropped`, nothing of it was or will be sent. Otherwise collect its answer.
           content: {application/json: {schema: {type: object, required: [dropped], properties: {dropped: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/firm:
+    get:
+      operationId: firm
+      summary: Who calls, the latest entries of the log, and for the owner every user's address.
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Firm"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
         default: {$ref: "#/components/responses/Problem"}
   /api/waiting:
     get:
@@ -206,7 +218,9 @@ components:
       required: [rows]
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        borders: {$ref: "#/components/schemas/Borders"}
         allow: {type: array, items: {$ref: "#/components/schemas/SlipKind"}}
+    Borders: {description: With these a book sets only the bids on their lots., type: array, minItems: 1, items: {type: string}}
     Booked:
       description: Only a `confirmed` book is known to stand. An `unconfirmed` one counts whole or not at all. One that `needs_attention` does not stand as it was meant.
       type: object
@@ -258,6 +272,12 @@ components:
       properties:
         kind: {$ref: "#/components/schemas/Kind"}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        borders: {$ref: "#/components/schemas/Borders"}
+        document:
+          description: The bid document that the rows were read from. Leave both as `readFile` gave them.
+          type: object
+          required: [name, base64]
+          properties: {name: {type: string}, base64: {type: string}}
         allow: {type: array, items: {type: string}}
         shown: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         id: {description: The name by which a later instruction's `after` can refer to it. The default is its ticket., type: string}
@@ -459,6 +479,7 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/OutcomeRow"}}
         caveats: {$ref: "#/components/schemas/Caveats"}
         commit: {$ref: "#/components/schemas/Digest"}
+        acknowledgement: {$ref: "#/components/schemas/Acknowledgement"}
     OutcomeRow:
       type: object
       required: [step, verdict]
@@ -489,12 +510,44 @@ components:
       properties:
         ticket: {type: string}
         id: {type: string}
+        user: {type: string}
         auction: {$ref: "#/components/schemas/Digest"}
         kind: {$ref: "#/components/schemas/Kind"}
         size: {type: integer}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         label: {type: string}
         waiting: {type: boolean}
+    User:
+      description: With `borders` it trades only on those.
+      type: object
+      required: [name, right, borders]
+      properties:
+        name: {type: string}
+        right: {type: string, enum: [read, trade]}
+        borders: {type: array, items: {type: string}}
+    Firm:
+      type: object
+      required: [you, users, log]
+      properties:
+        you: {$ref: "#/components/schemas/User"}
+        users:
+          type: array
+          items: {type: object, required: [user, address], properties: {user: {$ref: "#/components/schemas/User"}, address: {type: string}}}
+        log:
+          type: array
+          items:
+            description: It has no `result` while it is under way, or if the desk stopped first.
+            type: object
+            required: [timeNs, id, user, action, what]
+            properties:
+              timeNs: {$ref: "#/components/schemas/Time"}
+              id: {type: string}
+              user: {type: string}
+              auction: {$ref: "#/components/schemas/Digest"}
+              action: {type: string}
+              what: {type: string}
+              result: {type: string}
+    Acknowledgement: {description: The XML that answers a bid document. There is none while it is unknown whether the bids count., type: string}
     Problem:
       description: The `slips` are the kinds that would have to be allowed.
       type: object
@@ -503,3 +556,5 @@ components:
         detail: {type: string}
         slips: {type: array, items: {$ref: "#/components/schemas/SlipKind"}}
         unsetBook: {type: boolean, description: Whether a book was sent and will never count.}
+        overtaken: {type: boolean, description: Whether all that stopped it is an instruction that may be later.}
+        acknowledgement: {$ref: "#/components/schemas/Acknowledgement"}

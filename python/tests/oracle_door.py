@@ -18,6 +18,8 @@ def give(auction: Auction, verb: str, rows: list[dict[str, str]]) -> dict[str, A
             return {"verdict": "confirmed"}
         if verb == "set":
             auction.set_book(rows)
+        if verb == "set_border":
+            auction.set_book(rows, borders=rows[0]["lot"] if rows else "DE")
         return {"verdict": "confirmed", "bids": [asdict(bid) | {"state": "acknowledged"} for bid in auction.book()]}
     except Declined as error:
         return {"verdict": "nothing_sent", "words": str(error)}

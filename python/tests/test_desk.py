@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -14,7 +15,7 @@ import pytest
 import yaml
 
 import gavel_desk
-from gavel_desk import BadInput, Cancelled, Declined, Desk, NeedsAttention, Unconfirmed
+from gavel_desk import BadInput, Cancelled, Declined, Desk, NeedsAttention, Overtaken, Unconfirmed
 
 BOOK = [
     {"lot": "first", "amount": Decimal("9"), "quantity": 81, "reference": "süd"},
@@ -36,6 +37,34 @@ def counts(booked):
 def test_the_package_is_the_installed_wheel_with_its_types():
     assert "site-packages" in gavel_desk.__file__
     assert Path(gavel_desk.__file__).with_name("py.typed").exists()
+
+
+def test_a_user_sets_the_book_of_its_border_and_nothing_else(market, desk, address):
+    market.gavel("firm add anna --right trade --border DE>FR --account hydro")
+    origin, token = address.split("#")
+    firm = httpx.get(origin + "api/firm", headers={"authorization": f"Bearer {token}"}, trust_env=False).json()
+    auction = desk.auction(market.list("shared"))
+    auction.set_book(BOOK)
+    annas = Desk(firm["users"][0]["address"]).auction("shared")
+    with pytest.raises(Declined, match="anna may trade only on DE>FR"):
+        annas.withdraw_all()
+    assert counts(annas.set_book(BOOK[:1], borders="DE>FR")) == (0, 0, 2, 1)
+    assert standing(auction) == {"first 9.00 81 süd", "cable 50.00 None "}
+    market.gavel("firm remove anna --account hydro")
+    with pytest.raises(Declined, match="ends if its user is removed"):
+        annas.book()
+    auction.withdraw_all()
+
+
+def test_a_call_that_arrives_behind_a_later_one_is_no_bad_input(market, desk, monkeypatch):
+    auction = desk.auction(market.list("overtaken"))
+    earlier_ns = time.time_ns()
+    auction.put([{"lot": "cable", "amount": 50}])
+    with monkeypatch.context() as held_up, pytest.raises(Overtaken):
+        held_up.setattr(time, "time_ns", lambda: earlier_ns - 2_000_000_000)
+        auction.put([{"lot": "cable", "amount": 60}])
+    assert standing(auction) == {"cable 50.00 None "}
+    auction.withdraw_all()
 
 
 def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):

@@ -1,7 +1,7 @@
 """Bid from Python through a running `gavel desk`, which holds the key and does all the sealing and verifying."""
 
 from .desk import Auction, Desk
-from .errors import BadInput, Cancelled, Declined, DeskError, NeedsAttention, Unavailable, Unconfirmed
+from .errors import BadInput, Cancelled, Declined, DeskError, NeedsAttention, Overtaken, Unavailable, Unconfirmed
 from .records import Award, Bid, Booked, ListedBid, Lot, Saved, Statement, WinningBid
 
 __all__ = [
@@ -17,6 +17,7 @@ __all__ = [
     "ListedBid",
     "Lot",
     "NeedsAttention",
+    "Overtaken",
     "Saved",
     "Statement",
     "Unavailable",

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import httpx
 
-from .errors import BadInput, Declined, DeskError, Unavailable, Unconfirmed
+from .errors import BadInput, Declined, DeskError, Overtaken, Unavailable, Unconfirmed
 
 # With these the desk says that it changed nothing. After any other failure that is not known.
 _DECLINED = {400: BadInput, 401: Declined, 403: Declined, 409: Declined, 413: BadInput, 503: Unavailable}
@@ -52,6 +52,8 @@ class Connection:
             raise if_broken(f"the answer, with status {reply.status_code}, is not a desk's of this version") from error
         if reply.status_code == httpx.codes.OK:
             return answer
+        if answer.get("overtaken"):
+            raise Overtaken(answer["detail"])
         remedy = f"\nIf you mean it, pass allow={answer['slips']}" if answer.get("slips") else ""
         raise _DECLINED.get(reply.status_code, if_broken)(answer["detail"] + remedy)
 
@@ -61,12 +63,11 @@ class Connection:
         with httpx.Client(base_url=self._api, timeout=timeout, trust_env=False, verify=False) as http:
             challenge = secrets.token_hex(16)
             proof = hmac.new(self._token.encode(), challenge.encode(), "sha256").hexdigest()
-            if (
-                proof
-                not in http.get("proof", params={"challenge": challenge}, extensions={"trace": _send_at_once}).text
-            ):
+            asked = {"challenge": challenge, "user": self._token.rpartition("~")[0]}
+            if proof not in http.get("proof", params=asked, extensions={"trace": _send_at_once}).text:
                 raise Declined(
-                    "no desk has this address. Use the one that 'gavel desk' printed: it is new at every start"
+                    "no desk has this address. Use the one that 'gavel desk' printed: it is new at every start,"
+                    " and ends if its user is removed"
                 )
             headers = headers | {"authorization": f"Bearer {self._token}"}
             return http.request(method, path, json=body, headers=headers, extensions={"trace": _refuse_to_connect})

@@ -83,14 +83,19 @@ class Auction:
             for position, lot in enumerate(self._listing["lots"])
         ]
 
-    def set_book(self, rows: Rows, *, allow: Collection[Slip] = ()) -> Booked:
+    def set_book(
+        self, rows: Rows, *, borders: str | Collection[str] | None = None, allow: Collection[Slip] = ()
+    ) -> Booked:
         """Makes the account's bids equal to the rows, all or nothing. Bids that are not among them are withdrawn.
 
         It returns only once the book has a verified receipt, and a quorum has shown nothing that overrides it.
-        `allow` names the kinds of slip that are meant.
+        With `borders` it sets only the bids on those, and leaves all others alone. `allow` names the kinds of slip that are meant.
         """
         given_ns = time.time_ns()
-        answer = self._instruct("book", {"rows": self._encode(rows)}, allow, given_ns)
+        body: dict[str, object] = {"rows": self._encode(rows)}
+        if borders is not None:
+            body["borders"] = [borders] if isinstance(borders, str) else list(borders)
+        answer = self._instruct("book", body, allow, given_ns)
         _require_confirmed(answer["verdict"], answer.get("reasons", []))
         counts = {count: answer[count] for count in ("placed", "changed", "withdrawn", "unchanged")}
         return Booked(commit=answer.get("commit"), notes=answer.get("notes", []), **counts)

@@ -13,6 +13,10 @@ class BadInput(Declined, ValueError):
     """Nothing was sent, because of the mistakes that the message lists. Rows are counted from 0."""
 
 
+class Overtaken(Declined):
+    """Nothing was sent, since another instruction for the same bids may be later. The rows have no mistake."""
+
+
 class Unavailable(Declined):
     """The desk reaches too few validators, or was too slow for a read. The same call may work later."""
 

@@ -31,6 +31,20 @@ export interface Overview {
   refusal?: string;
 }
 
+export interface User {
+  name: string;
+  right: "read" | "trade";
+  /** With any, it trades only on these. */
+  borders: string[];
+}
+
+export interface Firm {
+  you: User;
+  /** Only the owner sees them. */
+  users: { user: User; address: string }[];
+  log: { timeNs: string; user: string; auction?: Hex; action: string; what: string; result?: string }[];
+}
+
 export interface Pulse {
   /** The validator that was asked, unless the quorum is lost. */
   witness?: number;
@@ -98,6 +112,10 @@ export interface Row {
 export interface Form {
   kind: "place" | "book" | "replace" | "withdraw" | "again";
   rows: Row[];
+  /** The only ones that a book covers. */
+  borders?: string[];
+  /** The bid document that the rows were read from. */
+  document?: { name: string; base64: string };
   /** The ids of the slips that the trader means. */
   allow?: string[];
   /** The latest entries on its lines as the page showed them, so that it overrides no bid that the trader has not seen. */
@@ -113,6 +131,7 @@ export interface Form {
 export interface Waiting extends Pick<Form, "kind" | "rows" | "label"> {
   ticket: string;
   id: string;
+  user: string;
   auction: Hex;
   size: number;
   /** False once it is being sent, or has failed. */
@@ -158,6 +177,8 @@ export interface Outcome {
   conclusion: "confirmed" | "unconfirmed" | "needs_attention";
   rows: { step: Step; verdict: Verdict; bid?: OwnBid; why?: string }[];
   caveats: Caveats;
+  /** The XML that answers a bid document. */
+  acknowledgement?: string;
 }
 
 export interface Lot {
@@ -190,7 +211,7 @@ export interface Progress {
   total: number;
 }
 
-const CAUSES = { 400: "mistake", 409: "refusal", 413: "mistake", 503: "outage" } as const;
+const CAUSES = { 400: "mistake", 403: "refusal", 409: "refusal", 413: "mistake", 503: "outage" } as const;
 
 /** The desk has said no, so nothing was stored or sent. After any other error that is not known. */
 export class Declined extends Error {
@@ -201,6 +222,7 @@ export class Declined extends Error {
     readonly unsetBook = false,
     /** Whether consent was all that it lacked, or a part of that. */
     readonly hasSlips = false,
+    readonly acknowledgement?: string,
   ) {
     super(message);
   }
@@ -250,11 +272,16 @@ async function ask(path: string, body?: object) {
     });
   });
   const answer = await decryptAnswer(await reply.arrayBuffer()).then(JSON.parse, (cause) => {
-    throw new Unreachable("Open the whole address that 'gavel desk' printed. It is new at every start.", { cause });
+    throw new Unreachable(
+      "Open the whole address that 'gavel desk' printed. It is new at every start, and ends if its user is removed.",
+      { cause },
+    );
   });
   if (!reply.ok) {
     const why = CAUSES[reply.status as keyof typeof CAUSES];
-    throw why ? new Declined(answer.detail, why, answer.unsetBook, answer.slips?.length > 0) : new Error(answer.detail);
+    throw why
+      ? new Declined(answer.detail, why, answer.unsetBook, answer.slips?.length > 0, answer.acknowledgement)
+      : new Error(answer.detail);
   }
   return { answer, isTicket: reply.status === UNDER_WAY };
 }
@@ -293,6 +320,7 @@ async function call<T>(path: string, body?: object, watcher?: Watcher): Promise<
 
 export const overview = (pushed: boolean) => call<Overview>(pushed ? "overview?pushed=true" : "overview");
 export const storedOverview = () => call<Overview>("overview?stored=true");
+export const firm = () => call<Firm>("firm");
 export const waiting = () => call<Waiting[]>("waiting");
 /** Whether the instruction is sure never to be sent. One that has failed is no longer listed afterwards. */
 export const drop = async (ticket: string) => (await call<{ dropped: boolean }>(`answers/${ticket}/drop`, {})).dropped;

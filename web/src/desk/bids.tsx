@@ -1,10 +1,12 @@
 /** The table of the account's bids in one auction. */
+import { useContext } from "preact/hooks";
 import { number, stamp } from "../ui/format.ts";
 import { ROW_STATUS, Slot, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, type Award, type OwnBid, type Statement, stands, waits } from "./api.ts";
 import { hasEnded } from "./auction.tsx";
 import { inCurves } from "./curves.ts";
+import { mayTradeOn, You } from "./firm.tsx";
 import { lineColumn } from "./lines.tsx";
 import { Unconfirmed } from "./notices.tsx";
 import type { Terms } from "./terms.ts";
@@ -70,6 +72,7 @@ export function Bids({
   awards,
   onChange,
 }: Props) {
+  const you = useContext(You);
   const winners = awards && new Set(awards.flatMap((award) => award.bids).map(({ slot }) => slot));
   const state = (bid: OwnBid) => describe(bid, auction, winners);
   const deposit: Column<OwnBid> = {
@@ -102,6 +105,7 @@ export function Bids({
     numeric: true,
     cell: (bid) =>
       present.has(bid) &&
+      mayTradeOn(you, terms.borders.get(bid.lot)) &&
       (stands(bid) || waits(bid)) && (
         <button
           type="button"

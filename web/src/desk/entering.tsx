@@ -1,10 +1,11 @@
 /** The two ways to give bids: typed, or in a file. */
-import { useEffect, useState } from "preact/hooks";
+import { useContext, useEffect, useState } from "preact/hooks";
 import { Answer } from "./answer.tsx";
 import { type Auction, type Form, type OwnBid, type Row, readFile, stands, waits } from "./api.ts";
+import { mayTradeOn, tradesEverywhere, You } from "./firm.tsx";
 import { freeLine } from "./lines.tsx";
 import type { Terms } from "./terms.ts";
-import { ask } from "./words.ts";
+import { ask, names } from "./words.ts";
 
 const FILE_KINDS: [Form["kind"], string][] = [
   ["place", "New bids"],
@@ -126,11 +127,11 @@ function Choosing({ terms, onFile }: { terms: Terms; onFile(file: File): void })
     <section class="card chooser">
       <h2>Or place, re-price or withdraw many</h2>
       <label class="drop">
-        Drop a CSV or xlsx file here
+        Drop a CSV, xlsx or bid document here
         <span>or choose one</span>
         <input
           type="file"
-          accept=".csv,.tsv,.txt,.xlsx"
+          accept=".csv,.tsv,.txt,.xlsx,.xml"
           onChange={({ currentTarget: input }) => {
             const file = input.files?.[0];
             if (file) {
@@ -167,6 +168,10 @@ interface Props {
 
 export function Entering({ auction, terms, open, hidden, bids, given, round, onEdit, onForm }: Props) {
   const [file, setFile] = useState<File>();
+  const you = useContext(You);
+  const borders = [...new Set(terms.borders.values())].flatMap((it) => (it && mayTradeOn(you, it) ? [it] : []));
+  const [ticked, setTicked] = useState<string[]>([]);
+  const covered = borders.length === 1 ? borders : ticked;
   const give = (form: Form | Promise<Form>) => {
     setFile(undefined);
     onForm(form);
@@ -197,16 +202,41 @@ export function Entering({ auction, terms, open, hidden, bids, given, round, onE
           <div class="bar">
             <p>What is in {file.name}?</p>
             <div class="buttons">
-              {FILE_KINDS.map(([kind, label]) => (
+              {FILE_KINDS.filter(([kind]) => kind !== "book" || tradesEverywhere(you)).map(([kind, label]) => (
                 <button key={kind} type="button" onClick={() => give(readFile(kind, file))}>
                   {label}
                 </button>
               ))}
+              {borders.length > 0 && (
+                <button
+                  type="button"
+                  disabled={covered.length === 0}
+                  onClick={() => give(readFile("book", file).then((form) => ({ ...form, borders: covered })))}
+                >
+                  My book for {covered.length > 0 ? names(covered, 2) : "the ticked borders"}
+                </button>
+              )}
               <button type="button" onClick={() => setFile(undefined)}>
                 Cancel
               </button>
             </div>
           </div>
+          {borders.length > 1 && (
+            <div class="borders">
+              {borders.map((border) => (
+                <label key={border}>
+                  <input
+                    type="checkbox"
+                    checked={ticked.includes(border)}
+                    onChange={({ currentTarget: { checked } }) =>
+                      setTicked(checked ? [...ticked, border] : ticked.filter((it) => it !== border))
+                    }
+                  />{" "}
+                  {border}
+                </label>
+              ))}
+            </div>
+          )}
         </Answer>
       )}
       <div hidden={hidden}>

@@ -27,6 +27,8 @@ export interface Draft {
 
 /** An instruction that the desk has been given. */
 export interface Sent extends Pick<Waiting, "id" | "kind" | "rows" | "size" | "label"> {
+  /** Present if another page or a program gave it. */
+  user?: string;
   wasPreviewed?: boolean;
   /** Whether the trader tried to drop it, and was too late. */
   outranDrop?: boolean;
@@ -182,10 +184,10 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
     onChange();
   };
 
-  const adopt = async ({ ticket, id, kind, rows, size, label, waiting }: Waiting) => {
+  const adopt = async ({ ticket, id, user, kind, rows, size, label, waiting }: Waiting) => {
     const progress = { ticket, waiting, done: 0, total: 0, at: new Date() };
     known.current.add(id);
-    setSent((all) => [...all.filter((each) => each.id !== id), { id, kind, rows, size, label, progress }]);
+    setSent((all) => [...all.filter((each) => each.id !== id), { id, user, kind, rows, size, label, progress }]);
     try {
       const said = await follow(progress, report(id));
       if (!("verdict" in said)) {

@@ -4,9 +4,10 @@ import { useCallback, useEffect, useState } from "preact/hooks";
 import { message, money, time, toMs } from "../ui/format.ts";
 import { useAfter, usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Figures, Notice } from "../ui/parts.tsx";
-import { cents, isOutage, type Overview, overview, storedOverview } from "./api.ts";
+import { cents, firm, isOutage, type Overview, overview, storedOverview } from "./api.ts";
 import { AuctionCard, useChoice, useQuorum } from "./auction.tsx";
 import { Elsewhere } from "./elsewhere.tsx";
+import { ANYBODY, Colleagues, rights, You } from "./firm.tsx";
 import { Trading } from "./trading.tsx";
 import { useBacklog } from "./unsent.tsx";
 import { sentence } from "./words.ts";
@@ -113,6 +114,7 @@ function Desk() {
   const { value: recalled } = usePoll("heard", recall, RETRY_MS, () => true);
   const slow = useAfter("overview", HEARD_AFTER_MS);
   const seen = current ?? (slow && recalled?.auctions.length ? recalled : undefined);
+  const { value: people } = usePoll("firm", firm, RETRY_MS, undefined, changes);
   const refresh = useCallback(() => setChanges((before) => before + 1), []);
   useEffect(() => {
     addEventListener("focus", refresh);
@@ -133,6 +135,11 @@ function Desk() {
           <span class="brand">
             Gavel <span>· desk</span>
           </span>
+          {people && people.log.length > 0 && (
+            <span class="muted">
+              {people.you.name} {rights(people.you)}
+            </span>
+          )}
           {seen && (
             <a href={seen.board} target="_blank" rel="noreferrer">
               Open the board
@@ -142,7 +149,10 @@ function Desk() {
       </header>
       <main>
         {seen ? (
-          <Account seen={seen} error={error} isRecalled={!current} changes={changes} onChange={changed} />
+          <You.Provider value={people?.you ?? ANYBODY}>
+            <Account seen={seen} error={error} isRecalled={!current} changes={changes} onChange={changed} />
+            {people && <Colleagues firm={people} auctions={seen.auctions} />}
+          </You.Provider>
         ) : error !== undefined ? (
           <Notice tone="bad">
             Your account cannot be shown: {isOutage(error) ? "too few validators can be reached." : message(error)}

@@ -238,7 +238,14 @@ export function Preview({
           <p class="muted">Close: {date(BigInt(auction.closeNs))}</p>
         </div>
         <Figures figures={{ ...(isBook ? bookFigures(sent) : figures(form.kind, sent, terms)), ...exposure }} />
-        {isBook && <p>Every bid that is not in the file is withdrawn. All of these changes count, or none does.</p>}
+        {isBook && (
+          <p>
+            {form.borders
+              ? `Every bid on ${form.borders.join(", ")} that is not in the file is withdrawn, and other borders stay as they are.`
+              : "Every bid that is not in the file is withdrawn."}{" "}
+            All of these changes count, or none does.
+          </p>
+        )}
         {size === 0 && sent.length > 0 && !isBook && <p>Every row stands already, so there is nothing to send.</p>}
         {moved.length > 0 && (
           <Notice tone="wait">

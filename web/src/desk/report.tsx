@@ -1,5 +1,6 @@
 /** What came of an instruction. The verdicts are the library's, and the page only counts them. */
 import type { ComponentChildren } from "preact";
+import { useContext } from "preact/hooks";
 import { count, message, number } from "../ui/format.ts";
 import type { Tone } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
@@ -14,6 +15,7 @@ import {
   Unreachable,
   type Verdict,
 } from "./api.ts";
+import { You } from "./firm.tsx";
 import type { Sent } from "./instructions.ts";
 import type { Shown } from "./statement.ts";
 import { ask, describe, lines, names, sentence } from "./words.ts";
@@ -114,10 +116,20 @@ interface Props {
 
 export function Report({ auction, sent, statement, onDismiss }: Props) {
   const { id, kind, progress, answer, error } = sent;
+  const you = useContext(You);
+  const acknowledgement = answer?.outcome.acknowledgement ?? (error instanceof Declined && error.acknowledgement);
   const said = (tone: Tone, text: ComponentChildren) => (
     <Answer tone={tone} about={answer ?? error}>
       <div class="bar">
         <p>{text}</p>
+        {acknowledgement && (
+          <a
+            download="acknowledgement.xml"
+            href={`data:application/xml;charset=utf-8,${encodeURIComponent(acknowledgement)}`}
+          >
+            Save the acknowledgement
+          </a>
+        )}
         {tone !== "good" && (
           <button type="button" onClick={onDismiss}>
             Dismiss
@@ -127,7 +139,10 @@ export function Report({ auction, sent, statement, onDismiss }: Props) {
     </Answer>
   );
   if (error) {
-    return said("bad", `${noOutcome(sent)}\nThe instruction: ${describe(sent)}.`);
+    return said(
+      "bad",
+      `${noOutcome(sent)}\nThe instruction: ${describe(sent)}${sent.user && sent.user !== you.name ? `, from ${sent.user}` : ""}.`,
+    );
   }
   if (!answer) {
     const { done = 0, total = 0 } = progress ?? {};

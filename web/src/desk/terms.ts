@@ -9,6 +9,8 @@ export interface Terms {
   lots: string[];
   /** The lots that are sold by the megawatt. */
   divisible: Set<string>;
+  offeredMw: Map<string, number | undefined>;
+  borders: Map<string, string | undefined>;
   /** Bids carry none under a credit limit. */
   takesDeposits: boolean;
 }
@@ -20,6 +22,8 @@ export function useTerms(auction: Auction): Terms {
     return {
       lots: lots.map(({ name }) => name),
       divisible: new Set(lots.filter(({ product }) => product?.quantity !== undefined).map(({ name }) => name)),
+      offeredMw: new Map(lots.map(({ name, product }) => [name, product?.quantity])),
+      borders: new Map(lots.map(({ name, product }) => [name, product?.border])),
       takesDeposits: listing?.rules?.collateral !== "limit",
     };
   }, [listing]);

@@ -1,5 +1,5 @@
 /** All that the account does in one auction. */
-import { useState } from "preact/hooks";
+import { useContext, useState } from "preact/hooks";
 import { count, message } from "../ui/format.ts";
 import { usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
@@ -11,8 +11,10 @@ import { Awards } from "./awards.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
 import { Entering } from "./entering.tsx";
+import { tradesEverywhere, You } from "./firm.tsx";
 import { type Instructions, isWaiting, type Sent, useInstructions } from "./instructions.ts";
 import { FailedChanges, Warnings } from "./notices.tsx";
+import { Curves } from "./pictures.tsx";
 import { Preview } from "./preview.tsx";
 import { Failure, Report } from "./report.tsx";
 import { useStatement } from "./statement.ts";
@@ -34,6 +36,7 @@ interface GivingProps {
 /** The forms, or the preview in their place. It outlives the close, to say what was never sent. */
 function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
   const { draft, checking, sent, preview, edit, confirm, cancel } = instructions;
+  const you = useContext(You);
   const [round, setRound] = useState(0);
   const waiting = bids?.filter(waits).length ?? 0;
   // After a postponement the way round a mistake is to leave bids out, which takes the preview.
@@ -72,9 +75,11 @@ function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
         <Notice tone="wait">
           <div class="bar">
             <p>You have {count(waiting, "bid")} to place again. A bid that is not placed again does not count.</p>
-            <button type="button" class="primary" onClick={() => preview({ kind: "again", rows: [] })}>
-              Preview them again
-            </button>
+            {tradesEverywhere(you) && (
+              <button type="button" class="primary" onClick={() => preview({ kind: "again", rows: [] })}>
+                Preview them again
+              </button>
+            )}
           </div>
         </Notice>
       )}
@@ -108,6 +113,7 @@ interface Props {
 export function Trading({ auction, clockAheadMs, outage, barred, backlog, changes, onChange }: Props) {
   const { statement, wasRead, error } = useStatement(auction, changes, onChange);
   const terms = useTerms(auction);
+  const you = useContext(You);
   const instructions = useInstructions(
     auction,
     backlog.filter((each) => each.auction === auction.id),
@@ -148,7 +154,7 @@ export function Trading({ auction, clockAheadMs, outage, barred, backlog, change
         ))}
       <Unsent unsent={sent.filter(isWaiting)} onDrop={abandon} />
       {failure !== undefined && <Failure error={failure} />}
-      {!barred && (
+      {!barred && you.right === "trade" && (
         <Giving
           terms={terms}
           auction={auction}
@@ -175,9 +181,10 @@ export function Trading({ auction, clockAheadMs, outage, barred, backlog, change
           wasRead={wasRead}
           bidding={bidding}
           awards={won.value ?? undefined}
-          onChange={mayChange && !barred ? pick : undefined}
+          onChange={mayChange && !barred && you.right === "trade" ? pick : undefined}
         />
       )}
+      {auction.stage !== "cancelled" && <Curves auction={auction} terms={terms} bids={bids} />}
       {changing && (
         <Change
           key={changing.bid.slot}

@@ -1,8 +1,10 @@
 /** The instructions that wait in the desk for the validators. */
+import { useContext } from "preact/hooks";
 import { count } from "../ui/format.ts";
 import { usePoll } from "../ui/hooks.ts";
 import { Answer } from "./answer.tsx";
 import { type Waiting, waiting } from "./api.ts";
+import { tradesEverywhere, You } from "./firm.tsx";
 import type { Sent } from "./instructions.ts";
 import { describe } from "./words.ts";
 
@@ -14,6 +16,8 @@ const NONE: Waiting[] = [];
 export const useBacklog = (changes: number) => usePoll("waiting", waiting, LISTED_MS, undefined, changes).value ?? NONE;
 
 export function Unsent({ unsent, onDrop }: { unsent: Sent[]; onDrop(sent: Sent): void }) {
+  const you = useContext(You);
+  const isOwn = ({ user }: Sent) => !user || !you.name || user === you.name;
   return unsent.length === 0 ? null : (
     <Answer tone="wait" about={unsent.at(-1)?.id}>
       <p>
@@ -24,10 +28,12 @@ export function Unsent({ unsent, onDrop }: { unsent: Sent[]; onDrop(sent: Sent):
       <ol class="unsent" aria-label="Not sent yet">
         {unsent.map((sent) => (
           <li key={sent.id}>
-            <span>{describe(sent)}</span>
-            <button type="button" aria-label={`Drop: ${describe(sent)}`} onClick={() => onDrop(sent)}>
-              Drop
-            </button>
+            <span>{describe(sent) + (isOwn(sent) ? "" : `, from ${sent.user}`)}</span>
+            {(isOwn(sent) || tradesEverywhere(you)) && (
+              <button type="button" aria-label={`Drop: ${describe(sent)}`} onClick={() => onDrop(sent)}>
+                Drop
+              </button>
+            )}
           </li>
         ))}
       </ol>

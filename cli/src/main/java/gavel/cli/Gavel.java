@@ -3,6 +3,7 @@ package gavel.cli;
 import gavel.cli.audit.AuditCommand;
 import gavel.cli.board.BoardCommand;
 import gavel.cli.desk.DeskCommand;
+import gavel.cli.desk.FirmCommand;
 import gavel.cli.exchange.ExchangeCommand;
 import gavel.cli.rehearsal.ClusterCommand;
 import gavel.cli.rehearsal.DemoCommand;
@@ -53,6 +54,7 @@ public final class Gavel {
             AuctionCommand.class,
             BidCommand.class,
             DeskCommand.class,
+            FirmCommand.class,
             BoardCommand.class,
             ExchangeCommand.class,
             ValidatorCommand.class,

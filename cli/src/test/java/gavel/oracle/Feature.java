@@ -56,10 +56,12 @@ enum Feature {
     CROWDED,
     /** Programs that seal without a clock, which are refused. */
     PLAIN_BIDS,
-    DAMAGED_KEYS(Fault.DAMAGED_KEY);
+    DAMAGED_KEYS(Fault.DAMAGED_KEY),
+    /** Books for one border. */
+    BORDERS;
 
     /** A history has these only if they are named, and then always. */
-    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, DAMAGED_KEYS);
+    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, DAMAGED_KEYS, BORDERS);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of makes it so.
     private final List<Enum<?>> brings;

@@ -21,6 +21,8 @@ class GeneratedHistoriesTest {
                 "all",
                 "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
                 "books references damaged_keys",
+                "all borders",
+                "borders curves references several lines books two_machines postponements late_entries stalls",
                 "puts books lines several two_machines postponements late_news slow_links stalls sleep outages",
                 "crowded curves references several two_machines postponements late_news stalls sleep slow_links",
                 "crowded lines several references slots books postponements",
@@ -30,7 +32,8 @@ class GeneratedHistoriesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"all", "curves several lines books deposits two_machines narrow_ranges outages"})
+    @ValueSource(
+            strings = {"all", "all borders", "curves several lines books deposits two_machines narrow_ranges outages"})
     void amountsDoNotShow(String features) {
         check(Oracle.SECRECY, features);
     }

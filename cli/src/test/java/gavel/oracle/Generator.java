@@ -126,6 +126,12 @@ final class Generator {
                 !files.isEmpty() && mayRepeat(verb) && chance(30) ? again(pick(files)) : newFile(verb);
             case REPLACE, WITHDRAW -> has(Feature.CHANGE_FILES, 15) ? names(verb) : List.of(name(verb));
             case PUT_BOOK -> !files.isEmpty() && chance(30) ? again(pick(files)) : newFile(Verb.SET);
+            case SET_BORDER -> {
+                List<Row> file = !files.isEmpty() && chance(30) ? again(pick(files)) : newFile(Verb.SET);
+                yield file.stream()
+                        .filter(row -> row.lot().equals(file.getFirst().lot()))
+                        .toList();
+            }
             case PUT -> stated.isEmpty() || chance(70) ? newFile(verb) : List.of(place());
             case AGAIN, RESEND, LIST -> List.of();
         };
@@ -141,6 +147,9 @@ final class Generator {
     }
 
     private Verb verb() {
+        if (has(Feature.BORDERS, 35)) {
+            return Verb.SET_BORDER;
+        }
         if (has(Feature.PUTS, 35)) {
             return has(Feature.BOOKS, 25) || features.contains(Feature.ONLY_BOOKS) ? Verb.PUT_BOOK : Verb.PUT;
         }

@@ -116,7 +116,7 @@ final class Replay {
             case COMMAND, FILE, JAVA -> true;
             case DESK -> command.verb() != Verb.RESEND;
             case SEALER, BEHIND -> false;
-            case PYTHON -> setsOrLists || command.verb().puts();
+            case PYTHON -> setsOrLists || command.verb().puts() || command.verb() == Verb.SET_BORDER;
             case TYPESCRIPT ->
                 !closed
                         && (changes || command.verb() == Verb.LIST)

@@ -65,7 +65,7 @@ final class Shrinker {
 
     private static Stream<Step> plainer(Command it) {
         Stream<List<Row>> fewerRows = edits(it.rows(), _ -> Stream.of(List.of()))
-                .filter(rows -> !rows.isEmpty() || it.verb() == Step.Verb.SET);
+                .filter(rows -> !rows.isEmpty() || it.verb() == Step.Verb.SET || it.verb() == Step.Verb.SET_BORDER);
         return Stream.of(
                         Stream.of(
                                 new Command(it.machine(), it.via(), Fault.NONE, it.verb(), it.rows()),

@@ -1,5 +1,6 @@
 package gavel.cli.desk;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.cli.Errors;
 import gavel.cli.Failure;
 import gavel.client.trader.BookNotSet;
@@ -14,20 +15,32 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Optional;
 
-/** A JSON reply of the desk's API. */
-record Answer(int status, Object body) {
+/**
+ * A JSON reply of the desk's API.
+ *
+ * @param acknowledgement that of a bid document, which becomes a field of the body
+ */
+record Answer(int status, Object body, Optional<String> acknowledgement) {
+    Answer(int status, Object body) {
+        this(status, body, Optional.empty());
+    }
+
     /**
      * @param slips the kinds that lacked consent
      * @param unsetBook whether a book was sent, and will never count
+     * @param overtaken whether all that stopped it is an instruction that may be later
      */
-    record Problem(String detail, List<Slip.Kind> slips, boolean unsetBook) {}
+    record Problem(String detail, List<Slip.Kind> slips, boolean unsetBook, boolean overtaken) {}
 
     static Answer problem(int status, String detail) {
-        return new Answer(status, new Problem(detail, List.of(), false));
+        return new Answer(status, new Problem(detail, List.of(), false, false));
     }
 
     /** In the words that the command line would use. The error is a future's, which wraps what was thrown. */
     static Answer failure(Throwable error) {
+        if (error.getCause() instanceof User.Forbidden forbidden) {
+            return problem(403, String.valueOf(forbidden.getMessage()));
+        }
         Failure failure = Errors.explain(error);
         int status = switch (failure.exit()) {
             case BAD_INPUT -> 400;
@@ -40,7 +53,11 @@ record Answer(int status, Object body) {
                 : List.of();
         return new Answer(
                 status,
-                new Problem(String.valueOf(failure.getMessage()), slips, error.getCause() instanceof BookNotSet));
+                new Problem(
+                        String.valueOf(failure.getMessage()),
+                        slips,
+                        error.getCause() instanceof BookNotSet,
+                        error.getCause() instanceof NothingSent late && late.isOvertaken()));
     }
 
     /** Whether it says of an instruction that all is as was asked. */
@@ -54,7 +71,9 @@ record Answer(int status, Object body) {
     }
 
     void send(RoutingContext http) {
-        byte[] json = Json.encode(body);
+        byte[] json = Json.encode(acknowledgement
+                .<Object>map(xml -> Json.mapper().<ObjectNode>valueToTree(body).put("acknowledgement", xml))
+                .orElse(body));
         Optional<byte[]> encrypted = PageCipher.of(http).map(page -> page.encryptAnswer(json));
         http.response()
                 .setStatusCode(status)

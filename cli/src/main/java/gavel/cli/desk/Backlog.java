@@ -38,6 +38,7 @@ final class Backlog {
     record Listed(
             String ticket,
             String id,
+            String user,
             Digest auction,
             Form.Kind kind,
             int size,
@@ -83,6 +84,7 @@ final class Backlog {
                 listed = new Listed(
                         ticket,
                         form.id().orElse(ticket),
+                        instruction.user(),
                         auction,
                         form.kind(),
                         form.rows().size(),
@@ -98,6 +100,7 @@ final class Backlog {
                     .map(it -> new Listed(
                             ticket,
                             it.id(),
+                            it.user(),
                             auction,
                             it.kind(),
                             it.size(),
@@ -160,13 +163,18 @@ final class Backlog {
      * Drops the instruction if it still waits, and says whether it is dropped. If it had failed, it is no longer listed. The result is
      * empty for an unknown ticket.
      */
-    synchronized Optional<Boolean> drop(String ticket) {
+    synchronized Optional<Boolean> drop(String ticket, User by) {
         return find(ticket).map(place -> {
-            boolean isDropped = place.instruction.drop("it was dropped");
+            boolean isDropped =
+                    place.instruction.drop("it was dropped" + (by.equals(User.OWNER) ? "" : " by " + by.name()));
             place.isDismissed = place.instruction.answer.isDone();
             forgetLater(place);
             return isDropped;
         });
+    }
+
+    synchronized Optional<Instruction> instruction(String ticket) {
+        return find(ticket).map(place -> place.instruction);
     }
 
     /** Drops all that wait, and any that come later. It returns how many there were. */

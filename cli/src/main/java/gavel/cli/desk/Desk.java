@@ -6,6 +6,7 @@ import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.clock.Times;
+import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Means;
@@ -141,6 +142,10 @@ final class Desk {
     /** As last heard, and without the funds. It needs no validator. */
     Overview storedOverview() {
         return overview(trader.knownAuctions(), Optional.empty(), Optional.empty());
+    }
+
+    AccountFolder folder() {
+        return trader.folder();
     }
 
     Listing listing(Digest auction) {

@@ -6,6 +6,7 @@ import gavel.cli.trade.TraderAction;
 import gavel.client.Client;
 import gavel.client.trader.Trader;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,10 +34,17 @@ public final class DeskCommand extends TraderAction {
                 var _ = new Resender(trader)) {
             shifts.begin(new Desk(client, trader, past, shifts));
             if (server == null) {
-                server = untilTheEnd(new DeskServer());
+                server = untilTheEnd(new DeskServer(trader.folder().path()));
                 dropAtExit(server);
                 String address = server.listen(shifts::current, port);
-                print(Map.of("address", address), out -> out.println("The desk of " + trader.name() + ": " + address));
+                List<DeskServer.Colleague> users = server.colleagues();
+                print(
+                        users.isEmpty() ? Map.of("address", address) : Map.of("address", address, "users", users),
+                        out -> {
+                            out.println("The desk of " + trader.name() + ": " + address);
+                            users.forEach(it -> out.println("  " + it.user().name() + ", who "
+                                    + it.user().rights() + ": " + it.address()));
+                        });
             }
             return serveUntilHandover(client, shifts);
         }

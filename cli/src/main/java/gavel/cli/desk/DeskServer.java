@@ -11,6 +11,7 @@ import gavel.client.trader.Request;
 import gavel.client.trader.Statement;
 import gavel.node.web.LoopbackServer;
 import gavel.node.web.Page;
+import gavel.protocol.Listing;
 import gavel.protocol.file.Json;
 import gavel.sheet.Sheet;
 import gavel.wire.Digest;
@@ -22,6 +23,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -45,31 +47,57 @@ final class DeskServer implements AutoCloseable {
     /** An open page asks about each of its instructions several times in so long. */
     private static final Duration LAST_WORD = Duration.ofMillis(1500);
 
+    /** Some hundreds of entries. */
+    private static final int LOG_BYTES_SHOWN = 128 << 10;
+
     /** One try at an instruction. */
     private interface Attempt {
         Object make(Bids bids, Request request, Progress progress, Caller caller);
     }
 
     /** The body of a call that sends bids. */
-    private record Body(Form form, Request request, Attempt attempt) {
+    private record Body(Form form, Deed deed, Supplier<Request> request, Attempt attempt) {
         Body(Form form, Attempt attempt) {
-            this(form, form.request(), attempt);
+            this(form, form.deed(), form::request, attempt);
         }
     }
 
-    private final Gate gate = new Gate();
+    /** @param address as secret as its user's rights, while the desk runs */
+    record Colleague(User user, String address) {}
+
+    /**
+     * @param users only the owner sees them
+     * @param log its latest entries, oldest first
+     */
+    private record Firm(User you, List<Colleague> users, List<DeskLog.Entry> log) {}
+
+    private final Gate gate;
+    private final DeskLog log;
+    private volatile String page = "";
     private final Tickets tickets = new Tickets();
     private final Backlog backlog = new Backlog();
     private final Executor threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final LoopbackServer server = new LoopbackServer();
 
-    /** Returns the address to open, which is as secret as the account's key while the desk runs. */
+    DeskServer(Path account) {
+        gate = new Gate(new Users(account));
+        log = new DeskLog(account);
+    }
+
+    /** Returns the owner's address, which is as secret as the account's key while the desk runs. */
     String listen(Supplier<Desk> desk, int port) throws IOException {
-        return gate.address(server.listen(port, router -> {
+        page = server.listen(port, router -> {
             new Page(DeskServer.class, "desk").mount(router);
             addApi(router, desk);
-        }));
+        });
+        return page + "#" + gate.owner().token();
+    }
+
+    List<Colleague> colleagues() {
+        return gate.badges().stream()
+                .map(badge -> new Colleague(badge.granted().user(), page + "#" + badge.token()))
+                .toList();
     }
 
     /** Drops the instructions that are not sent yet, gives their callers a moment to hear that, and returns how many there were. */
@@ -89,10 +117,10 @@ final class DeskServer implements AutoCloseable {
 
     void addApi(Router router, Supplier<Desk> desk) {
         router.get("/api/proof").handler(gate::prove);
-        router.route().handler(gate::recognisePage);
+        router.route().handler(gate::recognise);
         // Its status stands for the earlier call's, so a 401 here would say that an earlier desk had changed nothing.
         router.get("/api/answers/:ticket").handler(http -> {
-            (gate.hasToken(http) ? collect(ticket(http)) : Tickets.GONE).send(http);
+            (Gate.badge(http).isPresent() ? collect(ticket(http)) : Tickets.GONE).send(http);
         });
         router.route().handler(gate::requireToken);
         // Given a form's type, the next handler would decode the body, and log what it cannot.
@@ -103,13 +131,22 @@ final class DeskServer implements AutoCloseable {
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
         router.post("/api/answers/:ticket/drop")
-                .handler(http -> backlog.drop(ticket(http))
-                        .map(dropped -> new Answer(200, Map.of("dropped", dropped)))
-                        .orElse(Tickets.GONE)
-                        .send(http));
+                .handler(http -> drop(Gate.user(http), ticket(http)).send(http));
+        serve(
+                router.get("/api/firm"),
+                (http, _) -> new Firm(
+                        Gate.user(http),
+                        Gate.user(http).equals(User.OWNER) ? colleagues() : List.of(),
+                        log.read(LOG_BYTES_SHOWN).entries()));
         router.get("/api/waiting").handler(http -> new Answer(200, backlog.list()).send(http));
         serve(router.get("/api/overview"), (http, _) -> overview(desk.get(), http));
-        serve(router.post("/api/files/:kind"), (http, _) -> Form.read(kind(http), fileName(http), bytes(http)));
+        serve(
+                router.post("/api/files/:kind"),
+                (http, _) -> Form.read(
+                        kind(http),
+                        fileName(http),
+                        bytes(http),
+                        () -> desk.get().folder()));
         serve(router.get(AUCTION + "bids"), (http, progress) -> statement(desk.get(), http, progress));
         serve(router.get(AUCTION + "listing"), (http, _) -> desk.get().listing(auction(http)));
         serve(router.get(AUCTION + "pulse"), (http, _) -> desk.get().pulse(auction(http)));
@@ -117,6 +154,7 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "awards"), (http, _) -> desk.get().awards(auction(http)));
         serve(router.post(AUCTION + "plan"), (http, _) -> {
             Form form = form(http);
+            Gate.user(http).require(form.deed(), () -> desk.get().listing(auction(http)));
             return desk.get()
                     .bids(auction(http))
                     .plan(form.request(), consent(form).get());
@@ -147,7 +185,8 @@ final class DeskServer implements AutoCloseable {
             Form.Direct direct = Json.decode(Form.Direct.class, bytes(http));
             return new Body(
                     direct.form(),
-                    direct.request(),
+                    direct.deed(),
+                    direct::request,
                     (bids, request, _, caller) -> Futures.join(bids.put(request, direct.consent(), caller)));
         });
         Answer tooLarge = Answer.problem(413, "The file or book is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
@@ -175,10 +214,24 @@ final class DeskServer implements AutoCloseable {
                 Answer.failure(e).send(http);
                 return;
             }
+            Gate.Badge badge = Gate.badge(http).orElseThrow();
+            instruction.isBy(Gate.user(http).name(), () -> gate.isCurrent(badge));
             job.waitsWhile(instruction::isWaiting);
             Optional<Backlog.Place> place =
                     takesTicket(http) ? Optional.of(backlog.add(job.ticket, auction, instruction)) : Optional.empty();
-            start(http, job, () -> carryOut(desk, auction, read.apply(http), instruction, place, job))
+            start(http, job, () -> {
+                        Body body = read.apply(http);
+                        Supplier<Listing> listing = () -> desk.get().listing(auction);
+                        log.begin(Gate.user(http), auction, body.deed())
+                                .ifPresent(id -> job.whenAnswered(answer -> log.end(id, answer)));
+                        Gate.user(http).require(body.deed(), listing);
+                        Supplier<Object> sending = () -> carryOut(desk, auction, body, instruction, place, job);
+                        return body.form()
+                                .document()
+                                .<Object>map(
+                                        document -> document.send(desk.get().folder(), body.form(), listing, sending))
+                                .orElseGet(sending);
+                    })
                     .onSuccess(answer -> {
                         if (!presence.isAnswered()) {
                             var _ = instruction.drop("its caller had hung up");
@@ -195,8 +248,8 @@ final class DeskServer implements AutoCloseable {
             Instruction instruction,
             Optional<Backlog.Place> place,
             Progress progress) {
-        Supplier<Object> attempt =
-                () -> body.attempt().make(desk.get().bids(auction), body.request(), progress, instruction);
+        Request request = body.request().get();
+        Supplier<Object> attempt = () -> body.attempt().make(desk.get().bids(auction), request, progress, instruction);
         if (place.isEmpty()) {
             return instruction.persist(CompletableFuture.allOf(), Futures.PATIENCE, attempt);
         }
@@ -208,7 +261,9 @@ final class DeskServer implements AutoCloseable {
     /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
     private Future<Answer> start(RoutingContext http, Tickets.Job job, Supplier<Object> action) {
         var _ = CompletableFuture.supplyAsync(action, threads)
-                .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error))
+                .handle((body, error) -> error != null
+                        ? Answer.failure(error)
+                        : body instanceof Answer answer ? answer : new Answer(200, body))
                 .thenAccept(job.answer::complete);
         return Future.fromCompletionStage(
                 takesTicket(http) ? tickets.soon(job) : job.answer, http.vertx().getOrCreateContext());
@@ -217,6 +272,19 @@ final class DeskServer implements AutoCloseable {
     private Supplier<Consent> consent(Form form) {
         Supplier<Set<Digest>> own = backlog.slotsOf(form.after().orElse(Set.of()));
         return () -> form.consent(own.get());
+    }
+
+    private Answer drop(User user, String ticket) {
+        Optional<Instruction> found = backlog.instruction(ticket);
+        if (found.filter(it -> !user.oversees(it.user())).isPresent()) {
+            return Answer.problem(
+                    403,
+                    user.name() + " " + user.rights() + ", so cannot drop an instruction of "
+                            + found.get().user());
+        }
+        return backlog.drop(ticket, user)
+                .map(dropped -> new Answer(200, Map.of("dropped", dropped)))
+                .orElse(Tickets.GONE);
     }
 
     private Answer collect(String ticket) {

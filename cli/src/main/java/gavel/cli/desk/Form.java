@@ -1,5 +1,6 @@
 package gavel.cli.desk;
 
+import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Put;
@@ -14,10 +15,12 @@ import gavel.sheet.Sheet;
 import gavel.sheet.Texts;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,6 +29,8 @@ import java.util.stream.Stream;
  * from one.
  *
  * @param rows for {@code AGAIN}, the bids to leave out
+ * @param borders for {@code BOOK}, the only ones that it covers
+ * @param document the one that the rows were read from
  * @param allow the ids of the slips that the trader means
  * @param shown see {@link Consent}
  * @param id the caller's own name for it
@@ -35,13 +40,28 @@ import java.util.stream.Stream;
 record Form(
         Kind kind,
         List<Row> rows,
+        Optional<Set<String>> borders,
+        Optional<Document> document,
         Optional<Set<String>> allow,
         Optional<Set<Digest>> shown,
         Optional<String> id,
         Optional<Set<String>> after,
         Optional<String> label) {
     Form(Kind kind, List<Row> rows) {
-        this(kind, rows, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+        this(kind, rows, Optional.empty(), Optional.empty());
+    }
+
+    Form(Kind kind, List<Row> rows, Optional<Set<String>> borders, Optional<Document> document) {
+        this(
+                kind,
+                rows,
+                borders,
+                document,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     enum Kind {
@@ -171,9 +191,9 @@ record Form(
     }
 
     /** A whole book from a program. That sees no preview, so it allows slips by their kind. */
-    record Book(List<Row> rows, Optional<Set<Slip.Kind>> allow) {
+    record Book(List<Row> rows, Optional<Set<String>> borders, Optional<Set<Slip.Kind>> allow) {
         Form form() {
-            return new Form(Kind.BOOK, rows);
+            return new Form(Kind.BOOK, rows, borders, Optional.empty());
         }
 
         Consent consent() {
@@ -206,6 +226,16 @@ record Form(
             return new Request.Book(placing.each(Row::wish));
         }
 
+        Deed deed() {
+            return new Deed(
+                    isBook() ? "put book" : "put",
+                    isBook(),
+                    List.of(),
+                    Stream.concat(bids.stream(), withdrawals.stream())
+                            .flatMap(List::stream)
+                            .toList());
+        }
+
         /** As pages list it while it waits. */
         Form form() {
             return isBook() || !bids.orElse(List.of()).isEmpty()
@@ -222,7 +252,15 @@ record Form(
         }
     }
 
-    static Form read(Kind kind, String fileName, byte[] file) {
+    static Form read(Kind kind, String fileName, byte[] file, Supplier<AccountFolder> folder) {
+        if (Sheet.isXml(file) && (kind == Kind.PLACE || kind == Kind.BOOK)) {
+            Document document = new Document(fileName, file);
+            return new Form(
+                    kind,
+                    document.wishes(folder.get()).stream().map(Row::of).toList(),
+                    Optional.empty(),
+                    Optional.of(document));
+        }
         List<Row> rows = switch (kind) {
             case PLACE -> rows(Wish.FILE.read(fileName, file), Row::of);
             case BOOK -> rows(Wish.BOOK.read(fileName, file), Row::of);
@@ -232,10 +270,29 @@ record Form(
         return new Form(kind, rows);
     }
 
+    boolean hasRowsOf(List<Wish> wishes) {
+        return (kind == Kind.PLACE || kind == Kind.BOOK)
+                && rows.equals(wishes.stream().map(Row::of).toList());
+    }
+
+    Deed deed() {
+        return new Deed(
+                kind == Kind.BOOK ? "set" : kind.name().toLowerCase(Locale.ROOT),
+                kind == Kind.AGAIN || (kind == Kind.BOOK && borders.isEmpty()),
+                borders.stream().flatMap(Set::stream).sorted().toList(),
+                rows);
+    }
+
     Request request() {
+        if (borders.isPresent() && kind != Kind.BOOK) {
+            throw new IllegalArgumentException("only a book has borders");
+        }
         return switch (kind) {
             case PLACE -> new Request.Place(each(Row::wish));
-            case BOOK -> new Request.Book(each(Row::wish));
+            case BOOK ->
+                borders.isEmpty()
+                        ? new Request.Book(each(Row::wish))
+                        : new Request.BorderBook(borders.get(), each(Row::wish));
             case REPLACE -> new Request.Replace(each(Row::repricing));
             case WITHDRAW -> new Request.Withdraw(each(Row::name));
             case AGAIN -> new Request.Again(each(Row::name));

@@ -40,6 +40,8 @@ final class Instruction implements Caller {
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private State state = State.WAITING;
     private boolean wasSlow;
+    private volatile String user = User.OWNER.name();
+    private volatile BooleanSupplier isPermitted = () -> true;
     private volatile boolean isBook;
     private volatile List<Digest> slots = List.of();
 
@@ -70,7 +72,24 @@ final class Instruction implements Caller {
 
     @Override
     public boolean goesAhead() {
+        dropUnlessPermitted();
         return callerIsThere.getAsBoolean() && leave(State.GONE_AHEAD);
+    }
+
+    /** It is dropped if its user's rights change before it is stored. */
+    void isBy(String name, BooleanSupplier hasSameRights) {
+        user = name;
+        isPermitted = hasSameRights;
+    }
+
+    String user() {
+        return user;
+    }
+
+    private void dropUnlessPermitted() {
+        if (!isPermitted.getAsBoolean()) {
+            var _ = drop(user + " was removed or given other rights first");
+        }
     }
 
     @Override
@@ -131,6 +150,7 @@ final class Instruction implements Caller {
         return NotSent.retrying(
                 _ -> isWaiting() && came.until(Moment.now()).compareTo(patience) <= 0 && callerIsThere.getAsBoolean(),
                 () -> {
+                    dropUnlessPermitted();
                     if (isWaiting()) {
                         return attempt.get();
                     }

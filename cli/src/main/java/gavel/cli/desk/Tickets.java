@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Keeps slow answers for the page to collect. In an outage, requests that waited for them would take all of the browser's
@@ -30,6 +31,11 @@ final class Tickets {
         private volatile BooleanSupplier isWaiting = () -> false;
         private int done;
         private int total;
+
+        /** Whatever that throws is lost, since it must not change what the caller hears of its bids. */
+        void whenAnswered(Consumer<Answer> then) {
+            var _ = answer.thenAccept(then);
+        }
 
         void waitsWhile(BooleanSupplier condition) {
             isWaiting = condition;

@@ -59,7 +59,7 @@ abstract class FromFile extends Placing {
     @Override
     final void beforeSending(Bids bids, Request request) {
         if (submission != null) {
-            submission.begin(bids.listing(), request instanceof Request.Book);
+            submission.begin(bids.listing(), request.isABook());
         }
     }
 

@@ -19,6 +19,7 @@ import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -138,9 +139,16 @@ abstract class Placing extends Sending {
                 Optional<Digest> commit,
                 Optional<String> doubt) {}
 
+        @Option(
+                names = "--border",
+                paramLabel = "NAME",
+                description = "Set only the bids on this border, and leave all others alone. It may be repeated.")
+        private Set<String> borders = Set.of();
+
         @Override
         Request request(Trader trader) {
-            return new Request.Book(wishes(trader, Wish.BOOK));
+            List<Wish> wishes = wishes(trader, Wish.BOOK);
+            return borders.isEmpty() ? new Request.Book(wishes) : new Request.BorderBook(borders, wishes);
         }
 
         @Override

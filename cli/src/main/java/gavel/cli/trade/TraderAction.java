@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 
 /** A command that acts for one account. */
 public abstract class TraderAction extends ClusterAction {
-    static final class FolderOption {
+    public static final class FolderOption {
         @Option(
                 names = "--account",
                 paramLabel = "FOLDER",
@@ -23,7 +23,7 @@ public abstract class TraderAction extends ClusterAction {
                 description = "The account's folder. GAVEL_ACCOUNT can name it instead.")
         private Path path;
 
-        AccountFolder open() {
+        public AccountFolder open() {
             return AccountFolder.open(path);
         }
     }

@@ -42,7 +42,7 @@ class BacklogTest {
         assertThat(first.earlier).isDone();
         assertThat(give("other", TOMORROW, Form.Kind.WITHDRAW, 1).earlier).isDone();
 
-        assertThat(backlog.drop("second")).contains(true);
+        assertThat(backlog.drop("second", User.OWNER)).contains(true);
         assertThat(second.instruction.goesAhead()).isFalse();
         assertThat(third.earlier).isNotDone();
         Supplier<Set<Digest>> ofFirst = backlog.slotsOf(Set.of("first"));
@@ -82,21 +82,21 @@ class BacklogTest {
     void aFailureIsListedUntilItIsDismissedEvenIfItsDropCameTooLate() {
         Given given = give("ticket");
         given.store();
-        assertThat(backlog.drop("ticket")).contains(false);
+        assertThat(backlog.drop("ticket", User.OWNER)).contains(false);
         given.fail();
         assertThat(backlog.list()).extracting(Backlog.Listed::waiting).containsExactly(false);
         assertThat(backlog.answer("ticket").map(Answer::status)).contains(400);
 
-        assertThat(backlog.drop("ticket")).contains(false);
+        assertThat(backlog.drop("ticket", User.OWNER)).contains(false);
         assertThat(backlog.list()).isEmpty();
-        assertThat(backlog.drop("unknown")).isEmpty();
+        assertThat(backlog.drop("unknown", User.OWNER)).isEmpty();
     }
 
     @Test
     void onlySoManyWaitAndADropMakesRoom() {
         IntStream.range(0, Backlog.MOST_INSTRUCTIONS).forEach(number -> give("ticket " + number));
         assertThatThrownBy(() -> give("one more")).hasMessageStartingWith("nothing was sent");
-        assertThat(backlog.drop("ticket 7")).contains(true);
+        assertThat(backlog.drop("ticket 7", User.OWNER)).contains(true);
         assertThat(give("after the drop").instruction.isWaiting()).isTrue();
     }
 

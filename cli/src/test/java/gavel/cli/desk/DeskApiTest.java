@@ -13,20 +13,25 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Python package's tests check a running desk's answers against the same file. */
 class DeskApiTest {
+    @TempDir
+    Path account;
+
     @Test
     @SuppressWarnings("NullAway") // No route is called, so none needs a desk.
     void theOpenApiFileIsValidAndHasExactlyTheRoutes() throws IOException {
         String json =
                 new YAMLMapper().readTree(new File("../docs/desk-api.yaml")).toString();
         Vertx vertx = Vertx.vertx();
-        try (DeskServer server = new DeskServer()) {
+        try (DeskServer server = new DeskServer(account)) {
             Router router = Router.router(vertx);
             server.addApi(router, null);
             List<String> served = router.getRoutes().stream()
@@ -48,7 +53,7 @@ class DeskApiTest {
     @ValueSource(strings = {"application/x-www-form-urlencoded", "multipart/form-data; boundary=b"})
     @SuppressWarnings("NullAway") // Reading a file needs no desk.
     void aBodyIsTakenAsItIsWhateverTypeItClaims(String type) throws Exception {
-        try (DeskServer server = new DeskServer();
+        try (DeskServer server = new DeskServer(account);
                 HttpClient http = HttpClient.newHttpClient()) {
             URI address = URI.create(server.listen(null, 0));
             HttpRequest request = HttpRequest.newBuilder(address.resolve("/api/files/place"))

@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import gavel.client.trader.BidName;
 import gavel.client.trader.Repricing;
@@ -31,6 +32,7 @@ class FormTest {
     }
 
     private static Request request(Form.Kind kind) {
-        return Form.read(kind, NAME, LIST).request();
+        return Form.read(kind, NAME, LIST, () -> fail("only a document needs the folder"))
+                .request();
     }
 }

@@ -7,13 +7,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OldTicketTest {
     @Test
-    void aNewDeskDoesNotSayThatAnEarlierDesksCallChangedNothing() throws Exception {
-        try (DeskServer server = new DeskServer();
+    void aNewDeskDoesNotSayThatAnEarlierDesksCallChangedNothing(@TempDir Path account) throws Exception {
+        try (DeskServer server = new DeskServer(account);
                 HttpClient http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
                         .build()) {

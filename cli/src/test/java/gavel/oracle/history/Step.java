@@ -43,6 +43,8 @@ public sealed interface Step {
         /** Places with {@code --further}. */
         ADD,
         SET,
+        /** A book for the border of its rows' lot, or with no rows for that of {@link Row#DIVISIBLE}. */
+        SET_BORDER,
         REPLACE,
         WITHDRAW,
         AGAIN,
@@ -62,7 +64,7 @@ public sealed interface Step {
         }
 
         public boolean setsBook() {
-            return this == SET || this == PUT_BOOK;
+            return this == SET || this == SET_BORDER || this == PUT_BOOK;
         }
 
         public boolean changes() {
@@ -85,6 +87,11 @@ public sealed interface Step {
             return !(via == Via.COMMAND && rows.size() == 1 && verb.changes())
                     || row.reference().isEmpty()
                     || row.line() > 0;
+        }
+
+        /** Each lot is on a border of its own, which has its name. */
+        public String border() {
+            return rows.isEmpty() ? Row.DIVISIBLE : rows.getFirst().lot();
         }
 
         public List<Row> on(String lot) {

@@ -57,7 +57,11 @@ record Carrying(Reading reading) {
         }
         if (word.isBook() && !reading.world().hasArrived(word)) {
             // It "stops if a book from its folder was unconfirmed at the cancellation".
-            return Stream.of(Stop.MISFIT);
+            // One for a border stops it "only for a waiting bid that it was to change".
+            return Stream.of(
+                    word.place().isSeveral() && !reading.firm().waiting().containsKey(place)
+                            ? Send.NOTHING
+                            : Stop.MISFIT);
         }
         Instruction copy = word.copied(reading.given().step(), reading.terms(), place);
         if (copy.bids().values().stream()

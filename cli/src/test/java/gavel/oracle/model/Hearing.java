@@ -158,7 +158,7 @@ final class Hearing {
                                     && old.getValue().equals(bid)
                                     && !bid.equals(end.firm().standing().get(old.getKey())));
         }
-        return given.verb() != Step.Verb.SET
+        return !given.verb().setsBook()
                 || !moves
                 || !given.fault().isFair()
                 || !given.command().via().hasNotes()
@@ -178,7 +178,9 @@ final class Hearing {
     /** Whether a book that seems as if it may yet count would change a bid on one of the command's lots. */
     private boolean meetsABook() {
         return end.uncommittedBooks()
-                .flatMap(book -> Stream.concat(book.bids().keySet().stream(), end.firm().standing().keySet().stream()))
+                .flatMap(book -> book.place().isSeveral()
+                        ? Stream.of(book.place())
+                        : Stream.concat(book.bids().keySet().stream(), end.firm().standing().keySet().stream()))
                 .anyMatch(line -> given.rows().isEmpty() || isOnItsLots(line));
     }
 
@@ -299,13 +301,15 @@ final class Hearing {
     private boolean isLive(Instruction it) {
         return end.terms().takes(it)
                 && !end.world().hasArrived(it)
-                && end.world()
-                        .such((_, at) -> at.arrived() || at.folders().contains(given.machine()))
-                        .filter(later -> !later.equals(it)
-                                && !it.isLaterThan(later)
-                                && end.terms().takes(later))
-                        .filter(later -> !later.isBook() || end.world().hasArrived(later))
-                        .noneMatch(later -> later.place().covers(it.place()));
+                && it.place()
+                        .parts()
+                        .anyMatch(part -> end.world()
+                                .such((_, at) -> at.arrived() || at.folders().contains(given.machine()))
+                                .filter(later -> !later.equals(it)
+                                        && !it.isLaterThan(later)
+                                        && end.terms().takes(later))
+                                .filter(later -> !later.isBook() || end.world().hasArrived(later))
+                                .noneMatch(later -> later.place().covers(part)));
     }
 
     private boolean isOverridden(Instruction it) {

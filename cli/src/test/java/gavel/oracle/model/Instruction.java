@@ -52,7 +52,7 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     }
 
     boolean isBook() {
-        return place.equals(Place.BOOK);
+        return place.equals(Place.BOOK) || place.isSeveral();
     }
 
     boolean isLaterThan(Instruction other) {

@@ -3,8 +3,10 @@ package gavel.oracle.model;
 import gavel.oracle.history.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** One line, all lines of a lot, or the whole book. What it does not name is empty. */
+/** One line, several or all lines of a lot, or the whole book. What it does not name is empty. */
 record Place(String lot, String line) {
     static final Place BOOK = new Place("", "");
 
@@ -13,6 +15,27 @@ record Place(String lot, String line) {
 
     static Place lot(String lot) {
         return new Place(lot, "");
+    }
+
+    private static final String SEVERAL = "|";
+
+    /** The lines that a book for one border sets or withdraws. */
+    static Place several(String lot, Stream<Place> lines) {
+        return new Place(
+                lot, lines.map(Place::line).distinct().sorted().collect(Collectors.joining(SEVERAL, SEVERAL, SEVERAL)));
+    }
+
+    boolean isSeveral() {
+        return line.startsWith(SEVERAL);
+    }
+
+    /** Each of several, or else itself. */
+    Stream<Place> parts() {
+        return isSeveral()
+                ? Stream.of(line.split("\\" + SEVERAL))
+                        .filter(it -> !it.isEmpty())
+                        .map(it -> new Place(lot, it))
+                : Stream.of(this);
     }
 
     static Place numbered(String lot, int line) {
@@ -58,10 +81,14 @@ record Place(String lot, String line) {
     }
 
     boolean covers(Place other) {
-        return equals(BOOK) || (lot.equals(other.lot) && (line.isEmpty() || line.equals(other.line)));
+        return equals(BOOK)
+                || (lot.equals(other.lot)
+                        && (line.isEmpty()
+                                || line.equals(other.line)
+                                || other.parts().allMatch(part -> parts().anyMatch(part::equals))));
     }
 
     boolean meets(Place other) {
-        return covers(other) || other.covers(this);
+        return other.parts().anyMatch(this::covers) || parts().anyMatch(other::covers);
     }
 }

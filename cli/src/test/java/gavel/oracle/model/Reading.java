@@ -60,8 +60,9 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
     boolean awaitsBook(String lot) {
         return pending()
                 .filter(Instruction::isBook)
-                .flatMap(book ->
-                        Stream.concat(book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
+                .flatMap(book -> book.place().isSeveral()
+                        ? book.place().parts()
+                        : Stream.concat(book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
                 .anyMatch(Place.lot(lot)::covers);
     }
 

@@ -48,6 +48,7 @@ record CommandDoor(Path clusterFile, Path folder) implements Door {
             case PLACE, ADD -> typed ? typed("place", call) : List.of("send", file(call));
             case REPLACE, WITHDRAW -> typed ? typed(verb, call) : List.of(verb, "--file", file(call));
             case SET -> List.of(verb, file(call));
+            case SET_BORDER -> List.of("set", file(call), "--border", command.border());
             case PUT ->
                 Stream.concat(
                                 (typed ? typed(verb, call) : List.<Object>of(verb, "--file", file(call))).stream(),

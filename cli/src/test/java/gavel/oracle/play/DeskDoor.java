@@ -49,8 +49,11 @@ public record DeskDoor(Served desk) implements Door {
         }
         form.put(
                 "kind",
-                command.verb().places() ? Step.Verb.PLACE : command.verb() == Step.Verb.SET ? "book" : command.verb());
+                command.verb().places() ? Step.Verb.PLACE : command.verb().setsBook() ? "book" : command.verb());
         form.put("rows", call.cells());
+        if (command.verb() == Step.Verb.SET_BORDER) {
+            form.put("borders", List.of(command.border()));
+        }
         if (command.verb() == Step.Verb.ADD) {
             form.put(
                     "allow",

@@ -100,6 +100,9 @@ final class JavaDoor implements Door {
                                 row.ask().isPresent() ? Put.bid(wish(row)) : Put.withdrawal(row.lot(), line(row)))
                         .toList());
             case SET, PUT_BOOK -> new Request.Book(rows.map(JavaDoor::wish).toList());
+            case SET_BORDER ->
+                new Request.BorderBook(
+                        Set.of(command.border()), rows.map(JavaDoor::wish).toList());
             case REPLACE ->
                 new Request.Replace(
                         rows.map(row -> repricing(name.apply(row), wish(row))).toList());

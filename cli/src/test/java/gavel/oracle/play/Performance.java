@@ -224,12 +224,18 @@ public final class Performance {
                 // No time passes before the first step, and an equal listing would be the cancelled one.
                 ground.nowNs()
                         + Duration.ofDays(20).plusSeconds(listings.size()).toNanos(),
-                List.of(lot.apply(Row.WHOLE), lot.apply(Row.DIVISIBLE).with(Product.megawatts(1000, 60))));
+                List.of(
+                        lot.apply(Row.WHOLE).with(onItsBorder(Row.WHOLE, Optional.empty())),
+                        lot.apply(Row.DIVISIBLE).with(onItsBorder(Row.DIVISIBLE, Optional.of(1000)))));
         Digest id = listing.id(ground.cluster());
         order(new Instruction.ListAuction(
                 listing, new Sealer(ground.cluster(), id).reserves(List.of(Money.ZERO, Money.ZERO), random)));
         open = Optional.of(id);
         listings.add(ground.auction());
+    }
+
+    private static Product onItsBorder(String lot, Optional<Integer> megawatts) {
+        return new Product(megawatts, 60, Optional.empty(), Optional.of(lot), Optional.empty());
     }
 
     private void order(Instruction instruction) {

@@ -76,7 +76,7 @@ public final class Bids {
     }
 
     private Outcome send(Request request, Consent consent, Progress progress, Duration patience, Caller caller) {
-        boolean isBook = request instanceof Request.Book && trader.booksUnderWay.add(auction.id);
+        boolean isBook = request.isABook() && trader.booksUnderWay.add(auction.id);
         try {
             return auction.history.keptDuring(
                     () -> new Command(auction, request, consent).send(caller, progress, patience));
@@ -355,7 +355,10 @@ public final class Bids {
             return Optional.of("a book is being set");
         }
         return Optional.of("a book from this folder may yet count: set a book to settle that")
-                .filter(_ -> view.pendingBooks().anyMatch(Word::isOwn));
+                .filter(_ -> view.pendingBooks().anyMatch(row -> row.isOwn() && !row.isInAPart())
+                        || view.lotsAwaitingACommit(Word::isOwn, _ -> true)
+                                .findAny()
+                                .isPresent());
     }
 
     /** The bid that such a one is to end may be on its way from another machine. */

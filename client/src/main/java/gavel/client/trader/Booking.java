@@ -8,6 +8,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
+import gavel.sheet.Texts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,16 +17,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
+/** Plans a book: the one set that makes the account's bids, or those on some borders, equal to the rows, whatever was said before. */
 final class Booking {
     private final Planner planner;
     private final View view;
     private final Revision revision;
+    private final Predicate<String> covered;
+    private final boolean isWhole;
 
     /** By row. They are most of the work, and are made side by side. */
     private final Map<Integer, Supplier<Step>> steps = new TreeMap<>();
@@ -33,21 +38,42 @@ final class Booking {
     private final List<Step> withdrawals = new ArrayList<>();
     private boolean hasMembers;
 
-    Booking(Planner planner) {
+    Booking(Planner planner, Request book) {
         this.planner = planner;
         this.view = planner.view;
+        this.covered = planner.setting.terms().coveredBy(book);
+        this.isWhole = book instanceof Request.Book;
         this.revision = planner.revisionAbove(LongStream.concat(
-                        view.lines().mapToLong(LineView::highestRevision),
-                        staged().mapToLong(word -> word.precedence.revision()))
+                        lines().mapToLong(LineView::highestRevision),
+                        besideLines().mapToLong(word -> word.precedence.revision()))
                 .max()
                 .orElse(0));
     }
 
+    void plan(Set<String> borders, List<Wish> wishes) {
+        Terms terms = planner.setting.terms();
+        Set<String> unknown = new TreeSet<>(borders);
+        terms.listing().lots().forEach(lot -> terms.border(lot.name()).ifPresent(unknown::remove));
+        unknown.forEach(
+                border -> planner.mistake(terms.listing().name() + " has no lot on the border " + Texts.quote(border)));
+        if (view.present().mayHaveChosenLines()) {
+            planner.mistake(terms.listing().name() + " was listed before 6.0.0, and takes only whole books");
+        }
+        wishes.stream()
+                .filter(wish -> unknown.isEmpty() && isListed(wish.lot()) && !covered.test(wish.lot()))
+                .forEach(wish ->
+                        planner.mistake(wish.row(), wish.mistake("lot", wish.lot() + " is on no border of this book")));
+        plan(wishes);
+    }
+
     void plan(List<Wish> wishes) {
         Map<String, List<Row>> byLot = Rows.of(planner, wishes);
-        view.lots().filter(this::isListed).forEach(lot -> byLot.putIfAbsent(lot, List.of()));
+        Stream.concat(view.lots(), view.staged().keySet().stream())
+                .filter(covered)
+                .filter(this::isListed)
+                .forEach(lot -> byLot.putIfAbsent(lot, List.of()));
         byLot.forEach(this::plan);
-        if (!hasMembers) {
+        if (!hasMembers && isWhole) {
             // A commit needs a member.
             planner.setting.terms().listing().lots().stream()
                     .filter(lot -> isListed(lot.name()))
@@ -55,14 +81,9 @@ final class Booking {
                     .map(lot -> view.line(new LineId(lot.name(), Line.FIRST)))
                     .ifPresent(line -> stage(line, Optional.empty(), Money.ZERO, Word.FILLER, ""));
         }
-        Stream<Word> rivals = Stream.of(
-                        view.lines().flatMap(LineView::possibleTops),
-                        view.lots().flatMap(lot -> view.sweeps(lot).stream()),
-                        staged())
-                .flatMap(words -> words);
-        if (rivals.anyMatch(planner::mayBeLater)) {
-            planner.mistake(
-                    "the account's bids were changed while this book waited, or too shortly before to tell: give it again if you still mean it");
+        if (Stream.concat(lines().flatMap(LineView::possibleTops), besideLines())
+                .anyMatch(planner::mayBeLater)) {
+            planner.mistake("the account's bids were changed while this book" + NothingSent.OVERTAKEN);
         }
         steps.values().parallelStream().map(Supplier::get).toList().forEach(planner::add);
         withdrawals.forEach(planner::add);
@@ -84,6 +105,14 @@ final class Booking {
                 line.liveBid().ifPresent(bid -> withdraw(line, bid));
             }
         }
+        // With no sweep, nothing else would keep out the rows of a book that is committed later.
+        view.staged().getOrDefault(lot, Map.of()).keySet().stream()
+                .sorted()
+                .map(line -> view.line(new LineId(lot, line)))
+                .filter(line -> !isWhole
+                        && !byLine.containsKey(line.id())
+                        && line.liveBid().isEmpty())
+                .forEach(line -> stage(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, ""));
         rows.stream()
                 .sorted(Comparator.comparing(row -> row.id().line()))
                 .forEachOrdered(row -> set(
@@ -117,9 +146,9 @@ final class Booking {
                                 && view.line(bid.id).firm().equals(Optional.of(bid)));
     }
 
-    /** The commit's sweep ends any bid but a plain one, so that a book needs room only for its rows. */
+    /** A whole book's sweep ends any bid but a plain one, so that it needs room only for its rows. */
     private void withdraw(LineView line, Word bid) {
-        if (line.mayHavePlainBid()) {
+        if (!isWhole || line.mayHavePlainBid()) {
             stage(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, "");
         }
         withdrawals.add(Step.withdrawing(line, view.references().of(bid)));
@@ -130,8 +159,19 @@ final class Booking {
         planner.seal(planner.draft(line, revision, ask, deposit, mark, reference, Scope.LINE));
     }
 
-    private Stream<Word> staged() {
-        return view.staged().values().stream().flatMap(lot -> lot.values().stream());
+    private Stream<LineView> lines() {
+        return view.lots().filter(covered).flatMap(lot -> view.on(lot).stream());
+    }
+
+    /** The sweeps and the uncommitted rows that reach its lots. */
+    private Stream<Word> besideLines() {
+        return Stream.of(
+                        view.lots().filter(covered).flatMap(lot -> view.sweeps(lot).stream()),
+                        view.present().lines().books().stream().filter(book -> !isWhole && !view.isVoid(book)),
+                        view.staged().values().stream()
+                                .flatMap(lot -> lot.values().stream())
+                                .filter(row -> !row.isInAPart() || covered.test(row.id.lot())))
+                .flatMap(words -> words);
     }
 
     private boolean isListed(String lot) {

@@ -54,8 +54,18 @@ final class Carrying {
         return view.listings().stream()
                 .flatMap(listing -> listing.sets().uncommitted())
                 .flatMap(List::stream)
-                .anyMatch(row ->
-                        row.isOwn() && view.age(row) > 0 && row.precedence.revision() > swept && !view.isBarred(row));
+                .anyMatch(row -> row.isOwn()
+                        && view.age(row) > 0
+                        && row.precedence.revision() > swept
+                        && !view.isBarred(row)
+                        && (!row.isInAPart() || wouldEndABid(row)));
+    }
+
+    private boolean wouldEndABid(Word row) {
+        return view.line(row.id)
+                .top()
+                .filter(top -> !top.isWithdrawal() && view.age(top) > 0 && row.precedence.overrides(top.precedence))
+                .isPresent();
     }
 
     private Set<LineId> excepted(List<BidName> names) {

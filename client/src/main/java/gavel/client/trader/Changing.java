@@ -176,7 +176,8 @@ final class Changing {
         boolean isGone =
                 line.liveBid().filter(bid -> bid.amount.equals(ended.amount)).isEmpty();
         return ended.amount
-                .filter(_ -> isGone && line.above(ended).anyMatch(word -> word.isCommit() || word.isInABook()))
+                .filter(_ -> isGone
+                        && line.above(ended).anyMatch(word -> word.isCommit() || word.isInABook() || word.isInAPart()))
                 .map(ask ->
                         liveByAsk.computeIfAbsent(ended.id.lot(), this::liveOn).get(ask));
     }

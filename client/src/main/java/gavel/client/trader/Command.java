@@ -210,7 +210,12 @@ final class Command {
         } else if (planned.together() && !planned.drafts().isEmpty()) {
             Sealing.Book book = auction.trader
                     .sealing(auction.id)
-                    .sealBook(planned.drafts(), auction.key(), auction.terms(), auction.trader.writeOnly);
+                    .sealBook(
+                            planned.drafts(),
+                            auction.key(),
+                            auction.terms(),
+                            auction.trader.writeOnly,
+                            request instanceof Request.Book);
             List<Word> members = book.members().stream().map(auction.store::add).toList();
             return new Stored(planned, timing, members, Optional.of(book.commit()));
         }

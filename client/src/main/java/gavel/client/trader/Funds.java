@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -47,7 +48,7 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
             }
         }
         List<UncommittedBooks> books = admissions.stream()
-                .map(admission -> new UncommittedBooks(words.apply(admission.auction())))
+                .map(admission -> new UncommittedBooks(words.apply(admission.auction()), _ -> false))
                 .toList();
         return new Funds(least, held.add(unseenDeposits.max(BigInteger.ZERO)), holdsMore, books);
     }
@@ -59,6 +60,17 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
                 heldCents,
                 holdsMore,
                 books.stream().filter(it -> !it.listing().equals(listing)).toList());
+    }
+
+    /** The same for a book on these lots, which ends only the earlier ones that keep to them. */
+    Funds forAPartOf(Words listing, Predicate<String> lots) {
+        return new Funds(
+                funds,
+                heldCents,
+                holdsMore,
+                books.stream()
+                        .map(it -> it.listing().equals(listing) ? new UncommittedBooks(listing, lots) : it)
+                        .toList());
     }
 
     Funds holding(BigInteger moreCents) {

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 public final class NothingSent extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
+    static final String OVERTAKEN = " waited, or too shortly before to tell: give it again if you still mean it";
+
     private final transient List<String> mistakes;
     private final transient List<Slip> slips;
 
@@ -21,6 +23,11 @@ public final class NothingSent extends IllegalArgumentException {
     }
 
     /** No consent allows these. */
+    /** Whether the request was right, and stopped only for an instruction that may be later than itself. */
+    public boolean isOvertaken() {
+        return slips().isEmpty() && mistakes().stream().allMatch(mistake -> mistake.endsWith(OVERTAKEN));
+    }
+
     public List<String> mistakes() {
         return mistakes;
     }

@@ -101,7 +101,7 @@ final class Planner {
                                         name.spelledOut(word -> terms.lot(word).isPresent()))
                                 .allMatch(name -> name.isOnlyPlace()
                                         && terms.lot(name.lot()).isPresent());
-                    case Request.Place _, Request.Replace _, Request.Again _ -> false;
+                    case Request.Place _, Request.BorderBook _, Request.Replace _, Request.Again _ -> false;
                 };
     }
 
@@ -166,9 +166,7 @@ final class Planner {
     Revision revisionAbove(String lot, List<LineView> lines) {
         Stream<Word> rivals = Stream.concat(lines.stream().flatMap(LineView::possibleTops), view.sweeps(lot).stream());
         if (rivals.anyMatch(this::mayBeLater) && lotsChangedSince.add(lot)) {
-            mistake(
-                    "your bids on %s were changed while this waited, or too shortly before to tell: give it again if you still mean it"
-                            .formatted(lot));
+            mistake("your bids on " + lot + " were changed while this" + NothingSent.OVERTAKEN);
         }
         // A book from this folder may still be on its way, with a date of the same millisecond.
         LongStream books = view.present()
@@ -223,7 +221,9 @@ final class Planner {
     private void makeSteps() {
         switch (request) {
             case Request.Place(List<Wish> wishes) -> Placing.plan(this, wishes);
-            case Request.Book(List<Wish> wishes) -> new Booking(this).plan(wishes);
+            case Request.Book(List<Wish> wishes) -> new Booking(this, request).plan(wishes);
+            case Request.BorderBook(Set<String> borders, List<Wish> wishes) ->
+                new Booking(this, request).plan(borders, wishes);
             case Request.Replace(List<Repricing> repricings) -> new Changing(this).replace(repricings);
             case Request.Withdraw(List<BidName> names) -> new Changing(this).withdraw(names);
             case Request.Puts(List<Put> rows) -> new Changing(this).put(rows);
@@ -253,8 +253,13 @@ final class Planner {
                 ? held.centsOf(drafts.stream()
                                 .map(draft -> new Holdings.Stake(draft.id().lot(), draft.amount(), draft.deposit())))
                         .subtract(held.cents())
-                : held.rise(drafts, false);
-        Funds funds = isBook ? setting.funds().forABookIn(view.present()) : setting.funds();
+                : held.rise(drafts, request.isABook());
+        Funds funds = isBook
+                ? setting.funds().forABookIn(view.present())
+                : request.isABook()
+                        ? setting.funds()
+                                .forAPartOf(view.present(), setting.terms().coveredBy(request))
+                        : setting.funds();
         Optional<String> lack = funds.lack(rise, hasLimit);
         lacksOnlyFunds = lack.isPresent() && mistakesByRow.isEmpty();
         lack.ifPresent(this::mistake);
@@ -281,7 +286,7 @@ final class Planner {
                 drafts,
                 resends,
                 expected,
-                request instanceof Request.Book,
+                request.isABook(),
                 rise,
                 lacksOnlyFunds && unallowed.isEmpty(),
                 exposure,

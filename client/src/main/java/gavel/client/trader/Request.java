@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import java.util.List;
+import java.util.Set;
 
 /** One command of a trader. {@link Bids#plan} shows what it would do, and {@link Bids#send} does it. */
 public sealed interface Request {
@@ -9,6 +10,24 @@ public sealed interface Request {
 
     /** Makes the account's bids equal to these, all or nothing. An empty book withdraws every bid. */
     record Book(List<Wish> wishes) implements Request {}
+
+    /**
+     * The same for the lots of these borders, and it leaves all other bids alone. It withdraws the bids there that its read shows, and so
+     * does not stop one that is on its way.
+     */
+    record BorderBook(Set<String> borders, List<Wish> wishes) implements Request {
+        public BorderBook {
+            borders = Set.copyOf(borders);
+            if (borders.isEmpty()) {
+                throw new IllegalArgumentException("name at least one border for the book");
+            }
+        }
+    }
+
+    /** Whether it counts whole or not at all. */
+    default boolean isABook() {
+        return this instanceof Book || this instanceof BorderBook;
+    }
 
     /** Sets and withdraws lines, whatever they hold. {@link Bids#put} sends it with no read. */
     record Puts(List<Put> rows) implements Request {}

@@ -115,8 +115,11 @@ record Sealing(
         return found;
     }
 
-    Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
-        Sealer.SealedSet set = new Sealer(cluster, auction).sealBook(values(drafts, key, terms), writeOnly, RANDOM);
+    Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly, boolean isWhole) {
+        Sealer sealer = new Sealer(cluster, auction);
+        List<Sealer.Value> values = values(drafts, key, terms);
+        Sealer.SealedSet set =
+                isWhole ? sealer.sealBook(values, writeOnly, RANDOM) : sealer.sealPart(values, writeOnly, RANDOM);
         return new Book(facts(drafts, set.members()).toList(), set.commit());
     }
 

@@ -4,10 +4,12 @@ import gavel.client.read.Shared;
 import gavel.protocol.Listing;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Delivery;
+import gavel.protocol.market.Product;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A listing's lots, by name. */
 final class Terms {
@@ -31,6 +33,17 @@ final class Terms {
 
     Optional<Listing.Lot> lot(String name) {
         return Optional.ofNullable(positions.get(name)).map(listing.lots()::get);
+    }
+
+    Optional<String> border(String lot) {
+        return lot(lot).flatMap(Listing.Lot::product).flatMap(Product::border);
+    }
+
+    /** The lots whose bids a book sets. */
+    Predicate<String> coveredBy(Request book) {
+        return book instanceof Request.BorderBook part
+                ? lot -> border(lot).filter(part.borders()::contains).isPresent()
+                : _ -> true;
     }
 
     /** Of a lot that is listed. */

@@ -83,13 +83,13 @@ final class Verdicts {
         }
         Set<String> lots = asked.stream().map(LineId::lot).collect(Collectors.toSet());
         Stream<String> differences = switch (request) {
-            case Request.Book _ -> besideBook().stream();
+            case Request.Book _, Request.BorderBook _ -> besideBook().stream();
             case Request.Again _ -> stillWaiting().stream();
             case Request.Withdraw _ -> Stream.concat(neverBid(), besideSoleBids());
             case Request.Place _, Request.Replace _, Request.Puts _ -> besideSoleBids();
         };
         Optional<String> uncommitted =
-                view.uncommitted(lot -> planned.together() ? doubt.isEmpty() : lots.contains(lot));
+                view.uncommitted(lot -> planned.together() ? doubt.isEmpty() && isCovered(lot) : lots.contains(lot));
         return Stream.concat(differences, uncommitted.stream()).toList();
     }
 
@@ -223,7 +223,7 @@ final class Verdicts {
         if (step.action() == Action.WITHDRAW || word.isWithdrawal()) {
             return step.action() == Action.WITHDRAW && word.isWithdrawal();
         }
-        boolean isWholeBid = request instanceof Request.Book || step.action() == Action.PLACE;
+        boolean isWholeBid = request.isABook() || step.action() == Action.PLACE;
         return word.amount.equals(step.ask())
                 && word.deposit.equals(step.deposit())
                 && !(isWholeBid
@@ -260,8 +260,15 @@ final class Verdicts {
                                 && (isOfTheLot ? row.id.lot().equals(step.lot()) : row.id.equals(step.id())));
     }
 
+    private boolean isCovered(String lot) {
+        return view.present().terms().stream()
+                .allMatch(terms -> terms.coveredBy(request).test(lot));
+    }
+
     private Optional<String> besideBook() {
-        List<Word> others = beside(view.lines()).filter(_ -> doubt.isEmpty()).toList();
+        List<Word> others = beside(view.lots().filter(this::isCovered).flatMap(lot -> view.on(lot).stream()))
+                .filter(_ -> doubt.isEmpty())
+                .toList();
         return others.stream()
                 .findFirst()
                 .map(first ->

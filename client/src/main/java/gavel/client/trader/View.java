@@ -325,11 +325,13 @@ final class View {
 
     /** Those of the lots that such a set would change, by its members or by its sweep, if its commit arrived. */
     Stream<String> lotsAwaitingACommit(Predicate<Word> isOfSuchASet, Predicate<String> lots) {
-        Stream<String> bySweep = pendingBooks().filter(isOfSuchASet).max(order()).stream()
-                .flatMap(member -> lots().filter(lots)
-                        .filter(lot -> on(lot).stream()
-                                .flatMap(line -> line.liveBid().stream())
-                                .anyMatch(bid -> LotHistory.sweeps(member.precedence.date(), bid.precedence.date()))));
+        Stream<String> bySweep =
+                pendingBooks().filter(isOfSuchASet.and(member -> !member.isInAPart())).max(order()).stream()
+                        .flatMap(member -> lots().filter(lots)
+                                .filter(lot -> on(lot).stream()
+                                        .flatMap(line -> line.liveBid().stream())
+                                        .anyMatch(bid ->
+                                                LotHistory.sweeps(member.precedence.date(), bid.precedence.date()))));
         return Stream.concat(
                 stagedMembers()
                         .filter(isOfSuchASet.and(member -> member.mark != Word.FILLER))

@@ -7,6 +7,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.file.RowProofFile;
@@ -106,6 +107,11 @@ final class Word {
 
     boolean isInABook() {
         return commit.filter(Word::sweeps).isPresent();
+    }
+
+    /** Whether it is in a book for some borders, whose commit sweeps nothing. */
+    boolean isInAPart() {
+        return Sealer.isOfAPart(precedence.tag());
     }
 
     boolean isCommit() {

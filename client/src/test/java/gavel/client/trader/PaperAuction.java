@@ -348,7 +348,7 @@ final class PaperAuction {
                             funds,
                             view.present().holdings().cents(),
                             false,
-                            List.of(new UncommittedBooks(view.present()))),
+                            List.of(new UncommittedBooks(view.present(), _ -> false))),
                     new Timing(
                             new Caller() {
                                 @Override
@@ -377,7 +377,8 @@ final class PaperAuction {
                     new Sealing(CLUSTER, setting.view().present().auction(), 0, keys.reversed(), Prepared::signed);
             Optional<Sealing.Book> book = Optional.of(planned.drafts())
                     .filter(_ -> planned.together())
-                    .map(drafts -> sealing.sealBook(drafts, key, setting.terms(), writeOnly));
+                    .map(drafts ->
+                            sealing.sealBook(drafts, key, setting.terms(), writeOnly, request instanceof Request.Book));
             List<Fact.Sealed> sealed = book.map(Sealing.Book::members)
                     .orElseGet(() -> sealing.seal(planned.drafts(), key, setting.terms(), writeOnly));
             Words present = setting.view().present();

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 
 /** Makes one auction's bids, withdrawals and sealed reserves. It does not look for mistakes in them. */
 public record Sealer(Cluster cluster, Digest auction) {
+    private static final long PART_BITS = 0xFFFF_FFFFL;
     /** Enough to fill the vector lanes, and few enough to share a book among processors. */
     private static final int RUN = 64;
 
@@ -158,15 +159,26 @@ public record Sealer(Cluster cluster, Digest auction) {
      * The members open only through the commit.
      */
     public SealedSet sealSet(List<Value> values, RandomGenerator random) {
-        return sealSet(values, Scope.LINE, false, random);
+        return sealSet(values, Scope.LINE, 0, false, random);
     }
 
     /** A set that also ends every earlier bid of the account, known or not. */
     public SealedSet sealBook(List<Value> values, boolean writeOnly, RandomGenerator random) {
-        return sealSet(values, Scope.SWEEP, writeOnly, random);
+        return sealSet(values, Scope.SWEEP, 0, writeOnly, random);
     }
 
-    private SealedSet sealSet(List<Value> values, Scope scope, boolean writeOnly, RandomGenerator random) {
+    /** A set that changes only its members' lines, and whose tag says so before its commit has come. */
+    public SealedSet sealPart(List<Value> values, boolean writeOnly, RandomGenerator random) {
+        return sealSet(values, Scope.LINE, PART_BITS, writeOnly, random);
+    }
+
+    /** Whether a set with this tag is from {@link #sealPart}. That is for the account's other machines, and no rule reads it. */
+    public static boolean isOfAPart(long tag) {
+        return (tag & PART_BITS) == PART_BITS;
+    }
+
+    private SealedSet sealSet(
+            List<Value> values, Scope scope, long tagBits, boolean writeOnly, RandomGenerator random) {
         Value first =
                 values.stream().findFirst().orElseThrow(() -> new IllegalArgumentException("a set needs a member"));
         Bidder bidder = first.bidder();
@@ -178,7 +190,7 @@ public record Sealer(Cluster cluster, Digest auction) {
         }
         KeySecrets secrets = new KeySecrets(bidder.reader(), auction);
         ByteBuffer out = ByteBuffer.wrap(saltedHeaders(values, _ -> {}, random));
-        long tag = secrets.tag(out.array());
+        long tag = secrets.tag(out.array()) | tagBits;
         for (int i = 0; i < values.size(); i++) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
