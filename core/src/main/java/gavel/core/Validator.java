@@ -246,7 +246,7 @@ public final class Validator {
             when neighbour && runsIt ->
                 batchServer.onFetch(from.validator(), it, reply -> self.host().sendAt(from, at, reply));
             case LaneMessage.Batches it
-            when from.equals(self.peer()) && recovery.former().equals(Optional.of(at)) -> onMessage(from, it);
+            when from.equals(self.peer()) && self.former().equals(Optional.of(at)) -> onMessage(from, it);
             default -> {}
         }
     }
@@ -272,8 +272,8 @@ public final class Validator {
             case Message.Moved(List<Move> moves) -> whereabouts.learn(moves);
             // What a process asks of itself is for the disk that it had before.
             case LaneMessage.Fetch it
-            when from.equals(self.peer()) && recovery.former().isPresent() ->
-                self.host().sendAt(from, recovery.former().orElseThrow(), it);
+            when from.equals(self.peer()) && self.former().isPresent() ->
+                self.host().sendAt(from, self.former().orElseThrow(), it);
             case LaneMessage.Fetch it
             when neighbour -> batchServer.onFetch(sender, it, reply -> self.send(from, reply));
             case RollMessage it when neighbour && self.active() -> rolls.onMessage(sender, it);

@@ -79,8 +79,12 @@ final class Takeovers {
         }
         for (Machine spare : spares) {
             if (fleet.all().contains(spare)) {
-                if (sharingAnAddress.contains(spare) || (planned.contains(spare) && fleet.hasLostItsDisk(spare))) {
+                if (planned.contains(spare) && fleet.hasLostItsDisk(spare)) {
                     allow(spare, Takeover.GONE);
+                } else if (sharingAnAddress.contains(spare)) {
+                    // No move tells those two apart, and the other may have started last.
+                    spare.crash();
+                    spare.start();
                 }
                 watch(spare);
             }
@@ -176,7 +180,7 @@ final class Takeovers {
                 // Its side of the shard does not hear of the spare.
                 List<Machine> side = dice.some(fleet.inShard(old.peer().shard()), dice.between(0, size.spare() + 1));
                 Network.Obstacle obstacle = network.obstruct(
-                        (from, to, _) -> from == old || to == old
+                        (from, to, _) -> (from == old || to == old)
                                 ? !side.contains(from == old ? to : from)
                                 : (from == spare && side.contains(to)) || (to == spare && side.contains(from)),
                         dice.nextBoolean());

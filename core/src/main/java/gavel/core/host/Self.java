@@ -2,6 +2,7 @@ package gavel.core.host;
 
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -32,6 +34,7 @@ public final class Self {
     private Boots boots;
     private boolean active;
     private boolean retired;
+    private Optional<Address> former = Optional.empty();
 
     public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
         this.cluster = cluster;
@@ -184,6 +187,22 @@ public final class Self {
         List<Peer> others = new ArrayList<>(shardPeers.subList(validator(), shardPeers.size()));
         others.addAll(shardPeers.subList(0, validator() - 1));
         return others;
+    }
+
+    /** Whom to ask for a batch. This process stands for the machine that it has taken over from, if that answers. */
+    public List<Peer> holders() {
+        List<Peer> holders = others();
+        former.ifPresent(_ -> holders.addFirst(peer));
+        return holders;
+    }
+
+    public Optional<Address> former() {
+        return former;
+    }
+
+    /** For recovery alone. */
+    public void hearFormer(Address address) {
+        former = Optional.of(address);
     }
 
     /** Runs {@code step} once in each {@code period}, for as long as it returns true. */

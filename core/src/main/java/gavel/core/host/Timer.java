@@ -307,7 +307,7 @@ public enum Timer {
     // Recovery and refilling
 
     /** A spare fetches no settled auction from so long before a close until its settlement, for twice as long at most. */
-    SPARE_PUTS_THE_PAST_OFF(ofMillis(120_000)),
+    SPARE_PUTS_THE_PAST_OFF(Duration.ofMinutes(2)),
 
     /** Between the questions of a process that has just started. */
     RECOVERY_ASK_AGAIN(ofMillis(250)),

@@ -41,7 +41,7 @@ public final class SpareBatches {
         this.fetcher = new Fetcher<>(
                 self,
                 Timer.BATCH_FETCH.duration(),
-                self::others,
+                self::holders,
                 batch -> new LaneMessage.Fetch(disk.auction(), batch, batch.number()));
         disk.scanSpares(this::add);
     }

@@ -21,6 +21,8 @@ public record Boot(@Added Optional<Start> start, int validator, int number, Sign
     private static final Domain SIGNED = new Domain("boot");
 
     /**
+     * What sets one start apart.
+     *
      * @param nonce tells apart two processes that take the same number
      * @param move the one that names its machine, unless that has always been the cluster file's
      */

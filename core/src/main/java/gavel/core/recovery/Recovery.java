@@ -58,7 +58,6 @@ public final class Recovery {
     private final Consumer<Map<Integer, Memory>> onLogHeard;
     private Consumer<Map<Integer, Memory>> onHeard;
     private Optional<Tell> formersReply = Optional.empty();
-    private boolean formerAnswers;
     private Ask question;
     private boolean askable = true;
     private boolean heard;
@@ -118,7 +117,12 @@ public final class Recovery {
         ask();
         self.repeat(Timer.RECOVERY_ASK_AGAIN.duration(), () -> {
             ask();
-            return !self.active() && !self.retired();
+            // It may yet come back, with batches that no living peer has.
+            boolean seeksFormer = self.former().isEmpty() && succession.former().isPresent();
+            if (seeksFormer && heard) {
+                askFormer();
+            }
+            return (!self.active() || seeksFormer) && !self.retired();
         });
     }
 
@@ -173,12 +177,7 @@ public final class Recovery {
         return self.retired() || !(whereabouts.isHere() || succession.mayMove());
     }
 
-    /** The machine that this one is taking over from, if that has answered. */
-    public Optional<Address> former() {
-        return succession.former().filter(_ -> formerAnswers);
-    }
-
-    /** @param at the sender's machine, which need not be the one that runs its process */
+    /** {@code at} is the sender's machine, which need not be the one that runs its process. */
     public void onMessage(int sender, Address at, RecoveryMessage message) {
         switch (message) {
             case Ask ask -> answer(sender, at, ask);
@@ -199,8 +198,12 @@ public final class Recovery {
                 .toList();
         self.host().send(wanted, question);
         if (formersReply.isEmpty()) {
-            succession.former().ifPresent(former -> self.host().sendAt(self.peer(), former, question));
+            askFormer();
         }
+    }
+
+    private void askFormer() {
+        succession.former().ifPresent(former -> self.host().sendAt(self.peer(), former, question));
     }
 
     /** Any machine may ask which boots are known. Only the one that runs the process can register one. */
@@ -213,13 +216,13 @@ public final class Recovery {
         boolean runsIt = at.equals(whereabouts.of(asker));
         boolean isOwn = sender == self.validator();
         int slot = 2 * sender + (runsIt ? 0 : 1);
-        if (answering.get(slot) || (isOwn ? at.equals(self.host().address()) : !answersPeers())) {
+        if (answering.get(slot) || (isOwn && at.equals(self.host().address()))) {
             return;
         }
         if (!runsIt || ask.boot().isEmpty()) {
             whereabouts.tell(asker, at);
         }
-        if (!runsIt && ask.boot().isPresent()) {
+        if ((!runsIt && ask.boot().isPresent()) || !(isOwn || answersPeers())) {
             return;
         }
         answering.set(slot);
@@ -237,6 +240,10 @@ public final class Recovery {
     }
 
     private void hear(int sender, Address at, Tell tell) {
+        boolean isFormer = sender == self.validator() && succession.former().equals(Optional.of(at));
+        if (isFormer) {
+            self.hearFormer(at);
+        }
         if (heard
                 || !tell.nonce().equals(question.nonce())
                 || tell.memory().isPresent() != question.boot().isPresent()) {
@@ -251,10 +258,7 @@ public final class Recovery {
             register();
             return;
         } else if (sender == self.validator()) {
-            if (succession.former().equals(Optional.of(at))) {
-                formerAnswers = true;
-                formersReply = Optional.of(tell);
-            }
+            formersReply = isFormer ? Optional.of(tell) : formersReply;
         } else if (at.equals(whereabouts.of(new Peer(sender, self.shard())))) {
             replies.put(sender, tell);
         }

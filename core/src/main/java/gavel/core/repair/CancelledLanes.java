@@ -63,7 +63,7 @@ public final class CancelledLanes {
         this.self = self;
         this.disk = new LaneStore(self.store(), auction);
         this.fetcher = new Fetcher<>(
-                self, Timer.BATCH_FETCH.duration(), self::others, top -> new LaneMessage.Fetch(auction, top, 1));
+                self, Timer.BATCH_FETCH.duration(), self::holders, top -> new LaneMessage.Fetch(auction, top, 1));
         underWay++;
         self.host().work(Host.Priority.BACKGROUND, () -> withStored(certified), page -> {
             disk.put(page);

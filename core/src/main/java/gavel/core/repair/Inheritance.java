@@ -16,10 +16,13 @@ import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.Stamps;
 import gavel.protocol.quorum.Checks;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -54,6 +57,9 @@ public final class Inheritance {
     private final Map<LaneId, Integer> owed = new TreeMap<>();
 
     private final Map<BatchId, Debt> owedInFlight = new LinkedHashMap<>();
+
+    /** What the machine before this one says that it promised. Those stay owed whatever peers say, so that a move takes no liar's place. */
+    private final Set<BatchId> formersOwn = new HashSet<>();
 
     /** The claims that it had no room for. */
     private final Map<LaneId, Stamps<Claim>> unkept = new TreeMap<>();
@@ -108,6 +114,8 @@ public final class Inheritance {
         memories.values().forEach(memory -> replica.absorb(memory.certificates()));
         memories.values().forEach(memory -> memory.claims().forEach(this::inherit));
         memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));
+        Optional.ofNullable(memories.get(self.validator()))
+                .ifPresent(former -> former.promises().forEach(promise -> formersOwn.add(promise.batch())));
         long latestAimNs = replica.votes().floorNs() + Timer.AIM_PAST_FLOOR.ns();
         memories.values().forEach(memory -> replica.acked(Math.min(memory.ackedNs(), latestAimNs)));
         for (Lane lane : replica.lanes()) {
@@ -196,7 +204,7 @@ public final class Inheritance {
     public void notHeldBy(int peer, List<BatchId> batches) {
         for (BatchId batch : batches) {
             Debt debt = owedInFlight.get(batch);
-            if (debt != null && peer != self.validator()) {
+            if (debt != null && peer != self.validator() && !formersOwn.contains(batch)) {
                 debt.lackedBy.set(peer);
                 if (debt.lackedBy.cardinality() >= self.cluster().quorum() - 1) {
                     owedInFlight.remove(batch);

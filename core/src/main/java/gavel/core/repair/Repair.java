@@ -70,7 +70,7 @@ public final class Repair {
         this.fetcher = new Fetcher<>(
                 self,
                 Timer.BATCH_FETCH.duration(),
-                self::others,
+                self::holders,
                 batch -> new LaneMessage.Fetch(
                         replica.auction(), batch, replica.lane(batch.lane()).lowestMissingWith(batch.number())));
     }

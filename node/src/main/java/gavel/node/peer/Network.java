@@ -40,7 +40,7 @@ public final class Network<M> implements AutoCloseable {
 
     /** Where messages go. */
     public interface Receiver<M> {
-        /** @param at the sender's machine, by its own word */
+        /** {@code at} is the sender's machine, by its own word. */
         void accept(Peer from, Address at, M message);
     }
 
