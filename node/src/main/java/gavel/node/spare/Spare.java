@@ -56,6 +56,7 @@ public final class Spare implements Warming, AutoCloseable {
     private final Lookout lookout;
     private final DiskStore store;
     private final Follower follower;
+    private final Rounds rounds;
     private final ExecutorService fences = Executors.newVirtualThreadPerTaskExecutor();
     private final LongAdder failedFences = new LongAdder();
     private final CompletableFuture<Void> storeFailed = new CompletableFuture<>();
@@ -76,7 +77,8 @@ public final class Spare implements Warming, AutoCloseable {
                 storeFailed::completeExceptionally,
                 _ -> {});
         this.follower = new Follower(cluster, validator, keys.signingKey(), lookout, store);
-        closers.addAll(List.of(follower::stop, fences::shutdownNow, lookout::close, store::close));
+        this.rounds = new Rounds(cluster, lookout::endpoint, () -> closesWithin(Monitor.NEAR_A_CLOSE));
+        closers.addAll(List.of(rounds::close, follower::stop, fences::shutdownNow, lookout::close, store::close));
     }
 
     /**
@@ -207,6 +209,7 @@ public final class Spare implements Warming, AutoCloseable {
                         .filter(shard ->
                                 lookout.health(new Peer(validator, shard)).isPresent())
                         .count());
+        metrics.gauge("spare_unreached", "Processes whose peer port took no connection from it", rounds::unreached);
         metrics.watchShards(cluster, this::whereOwnIsSilent);
         MetricsServer server = new MetricsServer(
                 metrics, config.in(0).metricsAddress(config.endpoint().apiPort()));
