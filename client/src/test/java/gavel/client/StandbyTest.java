@@ -12,6 +12,7 @@ import gavel.protocol.bid.Entries;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -129,15 +130,33 @@ class StandbyTest extends OnScriptedCluster {
 
     @Test
     void noWordKeepsTheCopiesFromTheClose() {
+        ManualTransport client = toldOfAnEndlessWait();
+
+        client.runMs(300);
+        assertThat(client.requests).hasSize(Math.min(SIZE, 5));
+
+        client.kept.stream().skip(1).toList().forEach(Errands.Listener::onNotice);
+        client.runMs(120);
+        assertThat(client.requests).hasSize(Math.min(SIZE, 5));
+    }
+
+    @Test
+    @ExpectedToFail(value = "if no copy has its notice in 95 ms, a fifth follows", withExceptions = AssertionError.class)
+    void fourCopiesAreAllEvenIfNoneIsAnswered() {
+        ManualTransport client = toldOfAnEndlessWait();
+
+        client.runMs(420);
+
+        assertThat(client.requests).hasSize(Math.min(SIZE, 5));
+    }
+
+    private ManualTransport toldOfAnEndlessWait() {
         ManualTransport client = keeping();
         client.runMs(ManualTransport.CLOSE_MS - 700 - client.nowMs());
         var _ = client.send(entry(1));
         client.runMs(20);
         notice(client, new Outlook(Integer.MAX_VALUE, 0));
-
-        client.runMs(300);
-
-        assertThat(client.requests).hasSize(Math.min(SIZE, 5));
+        return client;
     }
 
     private ManualTransport keeping() {

@@ -16,6 +16,7 @@ import gavel.rehearsal.workload.Workload;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +86,18 @@ class RehearsalTest {
 
     @Test
     void alsoWithManyChangesAndRealTraders() throws Exception {
+        playWithRealTraders(_ -> TraderKind.PROGRAM);
+    }
+
+    @Test
+    void alsoWithColdCommands() throws Exception {
+        Verdict verdict = playWithRealTraders(i -> i % 4 == 3 ? TraderKind.COMMAND : TraderKind.PROGRAM);
+
+        System.out.println("COLD " + verdict.real().traders().get("command"));
+    }
+
+    /** Every second account is one. */
+    private Verdict playWithRealTraders(IntFunction<TraderKind> kind) throws Exception {
         Workload bare = StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM);
         List<AccountRow> accounts = IntStream.range(0, bare.accounts().size())
                 .mapToObj(i -> new AccountRow(
@@ -92,7 +105,7 @@ class RehearsalTest {
                         bare.accounts().get(i).funds(),
                         0,
                         0,
-                        i % 2 == 0 ? TraderKind.NONE : TraderKind.PROGRAM))
+                        i % 2 == 0 ? TraderKind.NONE : kind.apply(i)))
                 .toList();
 
         Verdict verdict = assertLotsOpenWhenTheQuorumReturns(
@@ -101,6 +114,7 @@ class RehearsalTest {
         assertThat(verdict.counts()).containsKeys("applied", "void");
         assertThat(verdict.real().traders().get("program").rush().count()).isGreaterThan(20);
         assertThat(verdict.real().awards().accounts()).isEqualTo(20);
+        return verdict;
     }
 
     private Verdict assertLotsOpenWhenTheQuorumReturns(Workload day) throws Exception {

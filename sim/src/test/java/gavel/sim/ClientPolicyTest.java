@@ -46,6 +46,7 @@ class ClientPolicyTest {
         });
 
         assertThat(rush.waitMs(1, -2_000, END_MS)).isLessThan(1_000);
+        assertThat(rush.waitMs(0.99, -2_000, END_MS)).isLessThan(500);
     }
 
     @ParameterizedTest
