@@ -86,17 +86,20 @@ class RehearsalTest {
 
     @Test
     void alsoWithManyChangesAndRealTraders() throws Exception {
-        playWithRealTraders(_ -> TraderKind.PROGRAM);
+        Verdict verdict = playWithRealTraders(i -> i % 2 == 0 ? TraderKind.NONE : TraderKind.PROGRAM);
+
+        assertThat(verdict.real().awards().accounts()).isEqualTo(20);
     }
 
     @Test
     void alsoWithColdCommands() throws Exception {
-        Verdict verdict = playWithRealTraders(i -> i % 4 == 3 ? TraderKind.COMMAND : TraderKind.PROGRAM);
+        List<TraderKind> kinds = List.of(TraderKind.NONE, TraderKind.PROGRAM, TraderKind.COMMAND);
+        Verdict verdict = playWithRealTraders(i -> kinds.get(i % (i < 30 ? 2 : 3)));
 
-        System.out.println("COLD " + verdict.real().traders().get("command"));
+        assertThat(verdict.real().traders().get("command").rush().count()).isPositive();
+        assertThat(verdict.real().awards().accounts()).isEqualTo(21);
     }
 
-    /** Every second account is one. */
     private Verdict playWithRealTraders(IntFunction<TraderKind> kind) throws Exception {
         Workload bare = StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM);
         List<AccountRow> accounts = IntStream.range(0, bare.accounts().size())
@@ -105,7 +108,7 @@ class RehearsalTest {
                         bare.accounts().get(i).funds(),
                         0,
                         0,
-                        i % 2 == 0 ? TraderKind.NONE : kind.apply(i)))
+                        kind.apply(i)))
                 .toList();
 
         Verdict verdict = assertLotsOpenWhenTheQuorumReturns(
@@ -113,7 +116,6 @@ class RehearsalTest {
 
         assertThat(verdict.counts()).containsKeys("applied", "void");
         assertThat(verdict.real().traders().get("program").rush().count()).isGreaterThan(20);
-        assertThat(verdict.real().awards().accounts()).isEqualTo(20);
         return verdict;
     }
 

@@ -44,7 +44,8 @@ final class PassedOver {
                         Promise.PROGRESS,
                         "row " + bid.row(),
                         "was passed over for later bids while a quorum was up. It was sent",
-                        -row.sentUs() / 1000 + " ms before the close");
+                        "%d ms before the close by a trader of kind %s, and ended %s at %d ms"
+                                .formatted(-row.sentUs() / 1000, slice.account(bid).trader(), row.reason(), row.answeredUs() / 1000));
             }
         }
     }
