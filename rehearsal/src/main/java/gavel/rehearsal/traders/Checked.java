@@ -13,20 +13,42 @@ import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Request;
 import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One instruction as a checked request, which reads before and after it sends. */
 final class Checked implements Caller {
+    private static final Logger LOG = LoggerFactory.getLogger(Checked.class);
+
+    /** A cold command is timely if it is due so long before the close. */
+    private static final Duration LONG = Duration.ofSeconds(2);
+
     private final Moment given = Moment.now();
+    private final Map<String, Long> msUntil = new LinkedHashMap<>();
     private Digest slot = Digest.ZERO;
 
     private Checked() {}
 
     /** Blocks until it has its answer. */
     static Told give(Supplier<Bids> find, Instruction instruction) {
-        return new Checked().send(find, instruction);
+        Checked command = new Checked();
+        Told told = command.send(find, instruction);
+        if (command.passed("answer").compareTo(LONG) > 0) {
+            LOG.warn("row {}, due at {} ms, ended {} {}. Its steps in ms: {}", instruction.bid().row(), instruction.bid().atMs(), told.answer(), told.reason(), command.msUntil);
+        }
+        return told;
+    }
+
+    private Duration passed(String step) {
+        Duration age = given.until(Moment.now());
+        msUntil.put(step, age.toMillis());
+        return age;
     }
 
     @Override
@@ -36,6 +58,7 @@ final class Checked implements Caller {
 
     @Override
     public void stored(List<Digest> slots) {
+        var _ = passed("stored");
         slot = slots.isEmpty() ? Digest.ZERO : slots.getFirst();
     }
 
@@ -45,6 +68,7 @@ final class Checked implements Caller {
                 : new Request.Place(List.of(instruction.wish()));
         try {
             Bids bids = NotSent.retrying(Futures.PATIENCE, find);
+            var _ = passed("read");
             return told(NotSent.retrying(
                             Futures.PATIENCE, () -> bids.send(request, Instruction.CONSENT, Progress.NONE, this))
                     .rows()

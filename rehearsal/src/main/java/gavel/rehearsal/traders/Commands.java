@@ -1,13 +1,16 @@
 package gavel.rehearsal.traders;
 
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
 import gavel.client.trader.NotSent;
+import gavel.client.trader.NothingSent;
 import gavel.client.trader.Trader;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.TraderKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,8 @@ final class Commands implements Account {
     /** Nobody changes a bid while the command that gave it is still running. Commands for other bids do overlap. */
     private final Map<BidRow.LineId, CompletableFuture<Told>> latest = new HashMap<>();
 
+    private final List<BidRow> given = new ArrayList<>();
+
     /** With a launcher, its bids start real processes. */
     Commands(Floor floor, AccountFolder folder, Optional<Launcher> launcher) {
         this.floor = floor;
@@ -41,8 +46,10 @@ final class Commands implements Account {
         return instructions.stream()
                 .map(instruction -> {
                     BidRow.LineId line = instruction.bid().lineId();
+                    boolean isOld = goesBack(instruction.bid());
+                    given.add(instruction.bid());
                     CompletableFuture<Told> told =
-                            latest.getOrDefault(line, NO_COMMAND).thenApplyAsync(_ -> run(instruction), floor.threads);
+                            latest.getOrDefault(line, NO_COMMAND).thenApplyAsync(_ -> isOld ? put(instruction) : run(instruction), floor.threads);
                     latest.put(line, told);
                     return told;
                 })
@@ -52,6 +59,23 @@ final class Commands implements Account {
     @Override
     public List<Award> awards() {
         return cold(trader -> trader.awards(floor.find(trader)));
+    }
+
+    /** Whether it is a bid that its line had before the last. {@code bid place} takes that for a stale file, and stops. */
+    private boolean goesBack(BidRow bid) {
+        List<BidRow> earlier = given.stream().filter(it -> it.lineId().equals(bid.lineId())).toList();
+        return !bid.withdraws() && earlier.stream().anyMatch(it -> it.amount() == bid.amount()) && earlier.getLast().amount() != bid.amount();
+    }
+
+    private Told put(Instruction instruction) {
+        return cold(trader -> {
+            try {
+                Bids bids = NotSent.retrying(Futures.PATIENCE, () -> find(trader));
+                return Program.told(Futures.join(bids.put(List.of(instruction.put()), Instruction.CONSENT)).rows().getFirst());
+            } catch (NothingSent | ClusterException e) {
+                return Told.of(e);
+            }
+        });
     }
 
     private Told run(Instruction instruction) {

@@ -75,7 +75,7 @@ final class Program implements Account {
         return trader.awards(ready.join().auction());
     }
 
-    private static Told told(Saved.Row row) {
+    static Told told(Saved.Row row) {
         return switch (row.verdict()) {
             case SAVED -> Told.saved(row.slot(), row.receipt().map(Receipt::rank));
             case UNCONFIRMED, WAITING -> Told.unconfirmed(row.slot());
