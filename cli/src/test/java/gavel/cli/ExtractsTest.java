@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -62,6 +63,18 @@ class ExtractsTest {
 
         assertThat(asked()).containsOnly("roll", "entries");
         assertThat(player.charged()).containsExactlyInAnyOrder("north 20", "south 30");
+    }
+
+    @Test
+    void inTheRushACommandDoesNotAskForTheReceiptOfOneThatOverlapsIt() {
+        Player late =
+                new Player(venue, "wind", 10_000, Instant.now().plusSeconds(100).truncatedTo(ChronoUnit.SECONDS));
+        assertThat(late.run(late.home, "bid place north 20").exit()).isZero();
+        var _ = late.run(late.home, Set.of(Weather.Fault.HELD), List.of("bid", "place", "south", "30"));
+        venue.weather.asked.clear();
+
+        assertThat(late.run(late.home, "bid place east 40").exit()).isZero();
+        assertThat(asked()).containsOnly("roll", "entries");
     }
 
     @Test

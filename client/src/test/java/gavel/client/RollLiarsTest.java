@@ -2,6 +2,7 @@ package gavel.client;
 
 import static gavel.client.ScriptedCluster.LIARS;
 import static gavel.client.ScriptedCluster.QUORUM;
+import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
@@ -98,6 +99,19 @@ class RollLiarsTest {
         assertThat(schedule.join()).contains(TRUE);
         Thread.sleep(200);
         assertThat(servers.heard).hasSize(1);
+    }
+
+    @Test
+    void afterEveryoneHasBeenBusyOneIsAskedAgain() {
+        servers.script = asked -> {
+            if (servers.heard.size() <= SIZE - QUORUM + 1) {
+                asked.fail(503, "no quorum has signed its roll");
+            } else {
+                asked.reply(extract(question(asked), 0, TRUE, now(0)));
+            }
+        };
+
+        assertThat(client.rolls().schedule().join()).contains(TRUE);
     }
 
     @Test

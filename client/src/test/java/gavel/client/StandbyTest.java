@@ -12,9 +12,9 @@ import gavel.protocol.bid.Entries;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby, and what a client makes of the outlook in a notice. */
 class StandbyTest extends OnScriptedCluster {
@@ -141,7 +141,9 @@ class StandbyTest extends OnScriptedCluster {
     }
 
     @Test
-    @ExpectedToFail(value = "if no copy has its notice in 95 ms, a fifth follows", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "if no copy has its notice in 95 ms, a fifth follows",
+            withExceptions = AssertionError.class)
     void fourCopiesAreAllEvenIfNoneIsAnswered() {
         ManualTransport client = toldOfAnEndlessWait();
 

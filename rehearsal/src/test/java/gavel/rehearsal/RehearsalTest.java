@@ -104,11 +104,7 @@ class RehearsalTest {
         Workload bare = StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM);
         List<AccountRow> accounts = IntStream.range(0, bare.accounts().size())
                 .mapToObj(i -> new AccountRow(
-                        bare.accounts().get(i).name(),
-                        bare.accounts().get(i).funds(),
-                        0,
-                        0,
-                        kind.apply(i)))
+                        bare.accounts().get(i).name(), bare.accounts().get(i).funds(), 0, 0, kind.apply(i)))
                 .toList();
 
         Verdict verdict = assertLotsOpenWhenTheQuorumReturns(

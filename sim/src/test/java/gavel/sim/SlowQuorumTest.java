@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.sim.world.Machine;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever makes every quorum slow costs only the bids that have no time left for a round of votes. */
 @OnAllCores

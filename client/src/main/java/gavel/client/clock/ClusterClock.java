@@ -84,7 +84,12 @@ public final class ClusterClock {
                         .handle((_, _) -> true)
                         .completeOnTimeout(false, SECOND_READING_MS, TimeUnit.MILLISECONDS)
                 : CompletableFuture.completedFuture(true);
-        return checked.thenApply(_ -> ofQuorum().orElseThrow().leastNs(Moment.now()));
+        return checked.thenApply(_ -> leastNs());
+    }
+
+    /** The same without asking. */
+    public long leastNs() {
+        return ofQuorum().orElseThrow().leastNs(Moment.now());
     }
 
     /** A quorum's last reading, if there is one, plus the time since. After a sleep that time may have passed long ago. */

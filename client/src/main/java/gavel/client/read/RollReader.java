@@ -150,6 +150,9 @@ public final class RollReader {
         /** Those whose dialling has ended, either way, and that have not been asked. */
         private final Queue<Link> ready = new ArrayDeque<>();
 
+        /** Those whose calls have come to nothing for lack of time. They are asked again once all have been. */
+        private final Queue<Link> busy = new ArrayDeque<>(0);
+
         private int dialled;
         private int wanted;
         private int ended;
@@ -181,6 +184,11 @@ public final class RollReader {
 
         /** Asks one more, or as many more as have failed. */
         private void widen() {
+            if (asked.size() == order.size() && !busy.isEmpty()) {
+                asked.remove(Integer.valueOf(busy.element().validator()));
+                ready.add(busy.remove());
+                ended--;
+            }
             wanted = Math.min(wanted + Math.max(1, failed), order.size());
             dialUpTo(wanted);
         }
@@ -259,15 +267,19 @@ public final class RollReader {
                             result.complete(Optional.of(new Answer(question, began, extract)));
                         });
                     })
-                    .whenCompleteAsync((_, _) -> onEnded(answer), links.loop());
+                    .whenCompleteAsync((_, _) -> onEnded(link, answer), links.loop());
         }
 
-        private void onEnded(CompletableFuture<Reply> answer) {
+        private void onEnded(Link link, CompletableFuture<Reply> answer) {
             boolean isBusy = !answer.isCompletedExceptionally()
                     && answer.resultNow().isBusy()
                     && !answer.resultNow().withoutQuorum();
             isSlow |= isBusy;
-            failed += isBusy ? 0 : 1;
+            if (isBusy) {
+                busy.add(link);
+            } else {
+                failed++;
+            }
             if ((++ended == wanted && !isBusy) || result.isDone()) {
                 widen();
             }

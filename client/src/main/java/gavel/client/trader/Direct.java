@@ -26,8 +26,6 @@ import java.util.stream.Stream;
 final class Direct {
     private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
 
-    private static final Duration RUSH = Duration.ofMinutes(2);
-
     private final OwnAuction auction;
     private final Queue<Given> waiting = new ConcurrentLinkedQueue<>();
     private final Rounds<Boolean> rounds = new Rounds<>(this::serve);
@@ -107,7 +105,7 @@ final class Direct {
     /** In the rush, validators put bids before reads. Asking then could cost the bid, and would add to their load when it is worst. */
     private boolean willDo(Time time) {
         return time.isFresh()
-                || auction.info().closeNs() - time.ns() - time.setAside().toNanos() < RUSH.toNanos();
+                || auction.info().closeNs() - time.ns() - time.setAside().toNanos() < ListingRead.RUSH.toNanos();
     }
 
     private boolean keepsAnyWaiting(NotSent why) {

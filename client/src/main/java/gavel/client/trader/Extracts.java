@@ -34,15 +34,15 @@ record Extracts(Trader trader) {
         }
     }
 
-    /** One that was read to choose an auction, and can serve a request that was given before that. */
-    record Ahead(Shown shown, Moment asked) {
+    /** One that was read to choose an auction, and can serve a request that was given before that. However slowly it came, another would be no quicker. */
+    record Ahead(Shown shown, Moment asked, Moment came) {
         private static final Duration FRESH = Duration.ofSeconds(1);
 
         boolean serves(Moment given, Digest auction) {
             Moment now = Moment.now();
             return !given.until(asked).isNegative()
                     && asked.runsTo(now)
-                    && asked.until(now).compareTo(FRESH) < 0
+                    && came.until(now).compareTo(FRESH) < 0
                     && shown.hasAllOf(auction);
         }
     }
@@ -53,7 +53,8 @@ record Extracts(Trader trader) {
                         .rolls()
                         .read(new RollReader.Holder(trader.name(), trader.keys.likeliest(), List.of(), FEW)))
                 .filter(answer -> hear(answer.extract()))
-                .map(answer -> new Ahead(new Shown(answer.extract(), answer.question(), false), answer.asked()));
+                .map(answer ->
+                        new Ahead(new Shown(answer.extract(), answer.question(), false), answer.asked(), Moment.now()));
     }
 
     /** Takes its entries in each of these auctions that is unsettled, or else asks a quorum for them. Says whether the folder now has all. */

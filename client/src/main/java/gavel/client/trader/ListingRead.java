@@ -44,6 +44,12 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     /** A read that has stalled gives up far sooner by itself. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    /** From so long before a close, validators are short of time, and so is a bid that waits for this read. */
+    static final Duration RUSH = Duration.ofMinutes(2);
+
+    /** For so long a command's entry is taken to be on its way. */
+    private static final Duration UNDER_WAY = Duration.ofSeconds(5);
+
     private static final Omission SINGLES = Omission.below(Revision.MOST, IntStream.empty());
 
     /** Returns why a quorum has not shown everything, if it has not. */
@@ -149,11 +155,27 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                             Set<Digest> certified = IntStream.range(0, inDoubt.isEmpty() ? 0 : all.count())
                                     .mapToObj(i -> all.slot(auction.id(), trader.shard, i))
                                     .collect(Collectors.toSet());
-                            return inDoubt.stream()
+                            return notUnderWay(inDoubt).stream()
                                     .filter(word -> certified.contains(word.slot))
                                     .toList();
                         },
                         progress);
+    }
+
+    /** Commands overlap in the rush. Each stores its own receipts, and asking for another's would take seven handshakes. */
+    private List<Word> notUnderWay(List<Word> inDoubt) {
+        Moment now = Moment.now();
+        return inDoubt.isEmpty() || !isInTheRush()
+                ? inDoubt
+                : inDoubt.stream()
+                        .filter(word -> !word.origin().given().runsTo(now)
+                                || word.origin().given().until(now).compareTo(UNDER_WAY) > 0)
+                        .toList();
+    }
+
+    private boolean isInTheRush() {
+        return auction.stage() == Stage.OPEN
+                && auction.closeNs() - trader.client.clock().guessNs() < RUSH.toNanos();
     }
 
     private boolean isNoNews(FoundEntries found) {
@@ -193,7 +215,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** @param omission what it need not ask about, of the folder's own single entries */
     void lookUp(Omission omission, Progress progress) {
-        trader.sender(auction.id()).lookUp(inDoubt -> mayHaveReceipts(inDoubt, omission), progress);
+        trader.sender(auction.id()).lookUp(inDoubt -> mayHaveReceipts(notUnderWay(inDoubt), omission), progress);
     }
 
     /**
@@ -324,7 +346,9 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         List<Fact> facts = new ArrayList<>();
         int unshown = found.hasLines() ? 0 : found.entries().count();
         if (found.timeNs().isPresent()) {
-            long timeNs = Futures.join(trader.client.clock().checkedNs());
+            long timeNs = isInTheRush()
+                    ? trader.client.clock().leastNs()
+                    : Futures.join(trader.client.clock().checkedNs());
             facts.add(new Fact.Read(timeNs, Moment.now(), List.copyOf(found.voided()), found.hasLines(), unshown));
         }
         return trader.stores.look(() -> {

@@ -45,7 +45,11 @@ final class PassedOver {
                         "row " + bid.row(),
                         "was passed over for later bids while a quorum was up. It was sent",
                         "%d ms before the close by a trader of kind %s, and ended %s at %d ms"
-                                .formatted(-row.sentUs() / 1000, slice.account(bid).trader(), row.reason(), row.answeredUs() / 1000));
+                                .formatted(
+                                        -row.sentUs() / 1000,
+                                        slice.account(bid).trader(),
+                                        row.reason(),
+                                        row.answeredUs() / 1000));
             }
         }
     }

@@ -40,7 +40,13 @@ final class Checked implements Caller {
         Checked command = new Checked();
         Told told = command.send(find, instruction);
         if (command.passed("answer").compareTo(LONG) > 0) {
-            LOG.warn("row {}, due at {} ms, ended {} {}. Its steps in ms: {}", instruction.bid().row(), instruction.bid().atMs(), told.answer(), told.reason(), command.msUntil);
+            LOG.warn(
+                    "row {}, due at {} ms, ended {} {}. Its steps in ms: {}",
+                    instruction.bid().row(),
+                    instruction.bid().atMs(),
+                    told.answer(),
+                    told.reason(),
+                    command.msUntil);
         }
         return told;
     }

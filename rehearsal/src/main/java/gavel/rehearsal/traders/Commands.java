@@ -48,8 +48,8 @@ final class Commands implements Account {
                     BidRow.LineId line = instruction.bid().lineId();
                     boolean isOld = goesBack(instruction.bid());
                     given.add(instruction.bid());
-                    CompletableFuture<Told> told =
-                            latest.getOrDefault(line, NO_COMMAND).thenApplyAsync(_ -> isOld ? put(instruction) : run(instruction), floor.threads);
+                    CompletableFuture<Told> told = latest.getOrDefault(line, NO_COMMAND)
+                            .thenApplyAsync(_ -> isOld ? put(instruction) : run(instruction), floor.threads);
                     latest.put(line, told);
                     return told;
                 })
@@ -63,15 +63,20 @@ final class Commands implements Account {
 
     /** Whether it is a bid that its line had before the last. {@code bid place} takes that for a stale file, and stops. */
     private boolean goesBack(BidRow bid) {
-        List<BidRow> earlier = given.stream().filter(it -> it.lineId().equals(bid.lineId())).toList();
-        return !bid.withdraws() && earlier.stream().anyMatch(it -> it.amount() == bid.amount()) && earlier.getLast().amount() != bid.amount();
+        List<BidRow> earlier =
+                given.stream().filter(it -> it.lineId().equals(bid.lineId())).toList();
+        return !bid.withdraws()
+                && earlier.stream().anyMatch(it -> it.amount() == bid.amount())
+                && earlier.getLast().amount() != bid.amount();
     }
 
     private Told put(Instruction instruction) {
         return cold(trader -> {
             try {
                 Bids bids = NotSent.retrying(Futures.PATIENCE, () -> find(trader));
-                return Program.told(Futures.join(bids.put(List.of(instruction.put()), Instruction.CONSENT)).rows().getFirst());
+                return Program.told(Futures.join(bids.put(List.of(instruction.put()), Instruction.CONSENT))
+                        .rows()
+                        .getFirst());
             } catch (NothingSent | ClusterException e) {
                 return Told.of(e);
             }
