@@ -72,7 +72,7 @@ final class ShardRelay {
             http.fail(404);
             return;
         }
-        boolean isStatus = http.pathParam("path").equals(Urls.STATUS);
+        boolean isStatus = Urls.STATUS.equals(http.pathParam("path"));
         int asked = isStatus ? informants[shard] : validator;
         Roster.Endpoint endpoint = moves.endpoint(asked, shard);
         String query = http.request().query();
