@@ -11,6 +11,7 @@ import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Put;
 import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
@@ -26,8 +27,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -130,20 +133,36 @@ class ExtractsTest {
         Trader standby = new Trader(venue.newClient(), AccountFolder.open(late.bareKey(late.home)));
         AuctionInfo auction = late.auction();
         Bids bids = standby.bids(auction);
-        Bids main = new Trader(venue.newClient(), AccountFolder.open(late.home)).bids(auction);
+        Trader sender = new Trader(venue.newClient(), AccountFolder.open(late.home));
+        Bids main = sender.bids(auction);
         var _ = main.place(List.of(Wish.of("north", new Money(100), Optional.empty(), "")), true, Progress.NONE);
-        try (Watch _ = standby.watch(true, changes::release)) {
+        CountDownLatch ended = new CountDownLatch(2);
+        try (Watch _ = watchUntilTheEnd(standby, ended);
+                Watch _ = watchUntilTheEnd(sender, ended)) {
             await(() -> bids.stored().size() == 1);
+            Thread.sleep(Duration.ofNanos(auction.closeNs() - Times.nowNs()).minusSeconds(3));
             venue.weather.asked.clear();
-            Thread.sleep(Duration.ofNanos(auction.closeNs() - Times.nowNs()).minusSeconds(2));
-            Futures.join(main.putBook(largeBook().subList(0, 2), Consent.of(Slip.Kind.values())));
-            await(() -> bids.storedStatement().auction().hasEnded());
+            Futures.join(
+                    main.put(largeBook().stream().limit(2).map(Put::bid).toList(), Consent.of(Slip.Kind.values())));
+            ended.await();
 
-            assertThat(bids.refresh(Progress.NONE))
-                    .filteredOn(bid -> bid.lot().equals("east"))
-                    .hasSize(2);
+            for (Bids each : List.of(bids, main)) {
+                assertThat(each.refresh(Progress.NONE))
+                        .filteredOn(bid -> bid.lot().equals("east"))
+                        .hasSize(2);
+            }
             assertThat(asked()).contains("fates").doesNotContain("account-entries");
         }
+    }
+
+    private Watch watchUntilTheEnd(Trader trader, CountDownLatch ended) {
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        return trader.watch(true, () -> {
+            changes.release();
+            if (trader.knownAuctions().getFirst().hasEnded() && !hasEnded.getAndSet(true)) {
+                ended.countDown();
+            }
+        });
     }
 
     @Test

@@ -50,7 +50,7 @@ public final class Watch implements AutoCloseable {
     public interface Keeper {
         RollReader.Holder holder();
 
-        /** @param question has the cursors that its entries follow */
+        /** Takes an extract, whose entries follow the cursors of the question. */
         Kept keep(Extract extract, RollQuestion question);
     }
 

@@ -108,9 +108,9 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         Optional<FoundEntries> found = holding.flatMap(it -> take(shown, it));
         if (found.isPresent() && (auction.hasEnded() || !isNoNews(found.get()))) {
             var _ = conclude(keep(found.get(), CompletableFuture.completedFuture(terms())));
-            advance(holding.orElseThrow().cursor(), recalls);
             store().keepLearnt();
         }
+        holding.filter(_ -> found.isPresent()).ifPresent(it -> advance(it.cursor(), recalls));
         return found.isPresent();
     }
 
