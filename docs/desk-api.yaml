@@ -250,6 +250,7 @@ components:
         conclusion: {type: string, enum: [confirmed, unconfirmed, needs_attention], description: Confirmed means that every row is saved and there is no alert. It does not say what stands.}
         rows: {type: array, items: {$ref: "#/components/schemas/SavedRow"}, description: The bids and then the withdrawals. A book has one row for its commit.}
         overridesBeforeNs: {$ref: "#/components/schemas/Time"}
+        fundsAsOfNs: {$ref: "#/components/schemas/Time", description: "Only under a credit limit. The alerts leave out what other machines have bid since then, or ever if it is 0."}
         alerts: {type: array, items: {type: string}}
     SavedRow:
       type: object

@@ -163,7 +163,8 @@ class Auction:
             self._look_for_cancellation()
         whys = (f"{row['lot'] or 'the book'}: {row['why']}" for row in answer["rows"] if "why" in row)
         _require_confirmed(answer["conclusion"], [*answer["alerts"], *islice(whys, _MOST_REASONS)])
-        return Saved([row["slot"] for row in answer["rows"]], _time(answer["overridesBeforeNs"]))
+        funds_as_of = _time(answer["fundsAsOfNs"]) if "fundsAsOfNs" in answer else None
+        return Saved([row["slot"] for row in answer["rows"]], _time(answer["overridesBeforeNs"]), funds_as_of)
 
     def _instruct(self, path: str, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Any:
         if self._has_namesake:

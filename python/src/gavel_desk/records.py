@@ -81,11 +81,13 @@ class Booked:
 class Saved:
     """A direct instruction that has its receipts. It overrides what was given for its lines before `overrides_before`.
 
-    `slots` has one for each row, or for a book that of its commit.
+    `slots` has one for each row, or for a book that of its commit. Under a credit limit, the funds were judged without
+    what other machines have bid since `funds_as_of`.
     """
 
     slots: list[str]
     overrides_before: datetime
+    funds_as_of: datetime | None = None
 
 
 @dataclass(frozen=True)

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Futures;
+import gavel.client.clock.Times;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Caveats;
 import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome.Conclusion;
@@ -24,6 +26,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,6 +115,54 @@ class DirectInstructionsTest {
 
         assertThat(Futures.join(Futures.all(saved)))
                 .isEqualTo(IntStream.range(0, 30).mapToObj(i -> i < 20).toList());
+    }
+
+    @Test
+    void underACreditLimitACommandKnowsWhatAnotherMachineHasSpent() throws Exception {
+        relistUnderALimit();
+        Path other = player.bareKey(player.home);
+        assertThat(player.run(player.home, "bid put north 10").exit()).isZero();
+        assertThat(player.run(other, "bid put south 7000").exit()).isZero();
+
+        assertThat(player.run(player.home, "bid put north 6000").err()).contains("the exposure would rise");
+        assertThat(player.run(player.home, "bid put north 20").err()).contains("the account's bids as of");
+    }
+
+    @Test
+    void underACreditLimitAProgramComesToKnowItAndSaysAsOfWhen() throws Exception {
+        relistUnderALimit();
+        Bids running = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+        assertSaved(running.put(List.of(bid("north", 1, 6_000)), Consent.NONE));
+        Path other = player.bareKey(player.home);
+        assertThat(player.run(other, "bid put south 3000").exit()).isZero();
+        long spentNs = Times.nowNs();
+
+        while (Futures.join(running.put(List.of(bid("north", 1, 6_000)), Consent.NONE))
+                        .fundsAsOfNs()
+                        .orElseThrow()
+                < spentNs) {
+            Thread.sleep(500);
+        }
+        assertThatThrownBy(() -> Futures.join(running.put(List.of(bid("north", 1, 8_000)), Consent.NONE)))
+                .hasMessageContaining("the exposure would rise");
+    }
+
+    @Test
+    void aRowWithNoReceiptAndNoReasonIsToldThatAnotherMachineHasSpentTheFunds() throws Exception {
+        assertSaved(put(bid("north", 1, 20)));
+        assertThat(player.run(player.bareKey(player.home), "bid put south 30 --deposit 9400")
+                        .exit())
+                .isZero();
+
+        Saved saved = player.during(Set.of(Weather.Fault.HELD), () -> Futures.join(put(bid("east", 1, 20))));
+        assertThat(saved.alerts()).containsExactly(Caveats.overdraft(new Money(40_000)));
+    }
+
+    private void relistUnderALimit() {
+        Instant later = player.close().plus(Duration.ofHours(1));
+        venue.ok("exchange", "cancel", player.auction().id(), "--reason", "Fog");
+        Path lots = venue.file("lot,reserve\nnorth,1\nsouth,1");
+        venue.ok("exchange", "list", lots, "--name", player.name, "--close", later, "--collateral", "limit");
     }
 
     @Test

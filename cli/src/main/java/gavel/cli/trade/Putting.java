@@ -106,6 +106,11 @@ final class Putting extends Instructing {
                 .distinct()
                 .limit(MOST_SHOWN)
                 .forEach(this::remark);
+        saved.fundsAsOfNs()
+                .map(ns -> ns == 0
+                        ? "the funds were judged without what other machines have bid, which 'gavel bid list' reads"
+                        : "the funds were judged by the account's bids as of " + Words.time(ns))
+                .ifPresent(this::remark);
         saved.alerts().forEach(this::remark);
         return exit(saved.conclusion());
     }

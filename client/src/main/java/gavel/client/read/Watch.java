@@ -126,6 +126,10 @@ public final class Watch implements AutoCloseable {
         return push.at().runsTo(now) && push.at().until(now).compareTo(Limits.PUSH.plus(LATE)) < 0;
     }
 
+    public boolean isClosed() {
+        return closed;
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -14,9 +14,6 @@ import java.util.stream.Stream;
 /** The second half of a {@link Command}: it sends what is stored, reads again, and says what stands. */
 record Delivery(OwnAuction auction, Request request, Command.Stored stored, Progress progress, Duration patience) {
 
-    /** How long a read is waited for if no validator has answered the entries. */
-    private static final Duration BRIEF = Duration.ofSeconds(1);
-
     /** Throws {@link BookNotSet} for a book that is sure not to count. */
     Outcome deliver() {
         return stored.planned().together() ? deliverBook() : deliverSingly();
@@ -30,7 +27,7 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         // An answer shows that validators are there, and then a true word is worth the wait.
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
-        Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, BRIEF);
+        Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, Survey.BRIEF);
         Outcome outcome = judge(reading, reading.doubt(), stored.sealed(), Optional.empty());
         if (reading.shortfall().isPresent() || outcome.conclusion() != Outcome.Conclusion.UNCONFIRMED) {
             return outcome;

@@ -98,8 +98,21 @@ final class Direct {
                 throw new NotSent(new ClusterException(false, "the validators took too long to give their time"));
             }
         }
-        var _ = Command.orNotSent(auction::terms);
+        if (Command.orNotSent(auction::terms).hasLimit()
+                && auction.trader.openWatch().isEmpty()) {
+            followOtherMachines();
+        }
         return true;
+    }
+
+    /** Under a credit limit only the folder can judge the funds. A command has their bids in the extract that chose its auction. */
+    private void followOtherMachines() {
+        if (auction.survey.since(waiting.element().caller().given()).isEmpty()) {
+            if (!auction.isInTheRush()) {
+                var _ = Survey.await(auction.survey.start(Depth.PAGE), Survey.BRIEF);
+            }
+            auction.trader.keepCurrent();
+        }
     }
 
     /** In the rush, validators put bids before reads. Asking then could cost the bid, and would add to their load when it is worst. */

@@ -173,7 +173,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                         .toList();
     }
 
-    private boolean isInTheRush() {
+    boolean isInTheRush() {
         return auction.stage() == Stage.OPEN
                 && auction.closeNs() - trader.client.clock().guessNs() < RUSH.toNanos();
     }

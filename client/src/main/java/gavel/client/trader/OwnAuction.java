@@ -129,6 +129,19 @@ final class OwnAuction {
         return admission().map(AccountInfo.Admission::key);
     }
 
+    boolean isInTheRush() {
+        return new ListingRead(trader, info()).isInTheRush();
+    }
+
+    /** Under a credit limit, when the folder last had all of the account's bids, by the validators' time. It is 0 if it never has. */
+    Optional<Long> fundsAsOfNs(View view) {
+        long readNs = view.present().lastRead().map(Fact.Read::timeNs).orElse(0L);
+        long pushedNs =
+                trader.openWatch().map(watch -> watch.wholeNs().orElse(0)).orElse(0L);
+        return Optional.of(Math.max(readNs, pushedNs))
+                .filter(_ -> view.present().hasLimit());
+    }
+
     /** Whether it was listed before 4.0.0. */
     boolean isOld() {
         return trader.stores.look(() -> store.words().isOld());

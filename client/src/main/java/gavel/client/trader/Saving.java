@@ -55,10 +55,19 @@ final class Saving {
     }
 
     Saved ofRows() {
+        if (auction.look(_ -> stored.sealed().stream().anyMatch(Saving::mayLackFunds)) && !auction.isInTheRush()) {
+            // The alerts then tell by how much another machine has overspent.
+            var _ = Survey.await(auction.survey.start(Survey.Depth.PAGE), Survey.BRIEF);
+        }
         return saved(() -> stored.sealed().stream()
                 .map(word ->
                         row(word.id.lot(), word.sweeps() ? "" : word.id.line().toString(), word))
                 .toList());
+    }
+
+    /** Validators' objection is dropped if one of them may have kept a copy. */
+    private static boolean mayLackFunds(Word word) {
+        return word.receipt.isEmpty() && word.against.isEmpty();
     }
 
     /** Throws {@link BookNotSet} for a book that is sure not to count. */
@@ -77,7 +86,11 @@ final class Saving {
             if (auction.history.isDue(view)) {
                 var _ = auction.history.letGoSoon();
             }
-            return new Saved(judge.get(), stored.timing().dateNs() - CarriedTime.AHEAD.toNanos(), auction.alerts(view));
+            return new Saved(
+                    judge.get(),
+                    stored.timing().dateNs() - CarriedTime.AHEAD.toNanos(),
+                    auction.fundsAsOfNs(view),
+                    auction.alerts(view));
         });
         auction.store.keepLearnt();
         if (metAnOrder) {

@@ -81,6 +81,9 @@ final class Survey {
         }
     }
 
+    /** How long an answer waits for a read that it can do without. */
+    static final Duration BRIEF = Duration.ofSeconds(1);
+
     private static final Duration SURELY_BEFORE = Duration.ofSeconds(5);
     private static final Duration NO_LIMIT = ChronoUnit.DAYS.getDuration();
 

@@ -53,10 +53,11 @@ public final class Trader {
     /** The auctions of the books that are being set, once for each. */
     final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
 
-    private final AtomicBoolean isWatched = new AtomicBoolean();
     private final AccountFolder folder;
     private final Supplier<Moment> given;
     private final PerListing<OwnAuction> auctions = new PerListing<>(id -> new OwnAuction(this, id));
+
+    private volatile Optional<Watch> latestWatch = Optional.empty();
 
     public Trader(Client client, AccountFolder folder) {
         this(client, folder, Moment::now);
@@ -160,15 +161,20 @@ public final class Trader {
      * @param changed runs after each push that may have changed something, on a thread of its own
      */
     public Watch watch(boolean prompt, Runnable changed) {
-        isWatched.set(true);
-        return new Watch(client, shard, prompt, new Watching(this, changed)).start();
+        Watch watch = new Watch(client, shard, prompt, new Watching(this, changed));
+        latestWatch = Optional.of(watch);
+        return watch.start();
     }
 
     /** Until the client is closed, unless the program has chosen a watch of its own. */
-    void keepCurrent() {
-        if (!isWatched.getAndSet(true)) {
+    synchronized void keepCurrent() {
+        if (openWatch().isEmpty()) {
             var _ = watch(false, () -> {});
         }
+    }
+
+    Optional<Watch> openWatch() {
+        return latestWatch.filter(watch -> !watch.isClosed());
     }
 
     /** The account as an extract has it that the folder has taken, with what the folder's bids hold, if it can read them all. */
