@@ -3,7 +3,8 @@
 //     distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT
 //
 // It reads a TUN device, and gives each packet back after half a round trip with its two addresses swapped. So a process that
-// dials the device's far address reaches a listener on this machine. A connection's packets stay in order. SIGTERM prints the counts.
+// dials the device's far address reaches a listener on this machine. A connection's packets stay in order.
+// SIGUSR1 starts a census of a rehearsal's segments, and SIGUSR2 prints it. TLS hides their kinds, but their sizes tell.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/if.h>
@@ -39,6 +40,23 @@ struct queue {
 static double one_way_ms, jitter_ms, loss;
 static atomic_long carried, lost;
 
+// A rehearsal's validators listen from FIRST_PORT up, for peers on the even ports and for clients on the odd ones.
+enum { FIRST_PORT = 7000, LAST_PORT = 9999, WAYS = 3, KINDS = 9 };
+static const char *const ways[WAYS] = {"to validators", "to clients", "between peers"};
+static const char *const kinds[KINDS] = {"SYN, FIN or RST", "bare ACK", "to 34 bytes", "to 63", "to 399", "to 699", "to 1,999", "to 9,999", "larger"};
+static const size_t largest[KINDS] = {0, 0, 34, 63, 399, 699, 1999, 9999, SIZE_MAX};
+static atomic_long census[WAYS][KINDS];
+
+static void classify(const unsigned char *bytes, size_t size) {
+    const unsigned char *tcp = bytes + PORTS;
+    int from = tcp[0] << 8 | tcp[1], to = tcp[2] << 8 | tcp[3], listener = to >= FIRST_PORT && to <= LAST_PORT ? to : from;
+    int kind = tcp[13] & 7 ? 0 : 1;
+    while (kind && size - PORTS - 4 * (tcp[12] >> 4) > largest[kind]) {
+        kind++;
+    }
+    census[listener % 2 == 0 ? 2 : listener == from][kind]++;
+}
+
 static int64_t step_now(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
@@ -68,6 +86,7 @@ static void *carry(void *argument) {
     prctl(PR_SET_TIMERSLACK, 1000);
     for (int64_t step = step_now();; nanosleep(&(struct timespec){0, STEP_NS}, NULL)) {
         for (ssize_t size; (size = read(queue->device, bytes, sizeof bytes)) > 0;) {
+            classify(bytes, size);
             if (erand48(dice) < loss) {
                 lost++;
             } else {
@@ -92,6 +111,8 @@ int main(int count, char **words) {
     sigset_t end;
     sigemptyset(&end);
     sigaddset(&end, SIGTERM);
+    sigaddset(&end, SIGUSR1);
+    sigaddset(&end, SIGUSR2);
     pthread_sigmask(SIG_BLOCK, &end, NULL);
     for (int i = 0; i < QUEUES; i++) {
         struct ifreq request = {.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE};
@@ -104,6 +125,15 @@ int main(int count, char **words) {
             return 1;
         }
     }
-    sigwait(&end, &(int){0});
+    for (int got; sigwait(&end, &got) == 0 && got != SIGTERM; fflush(stdout)) {
+        for (int way = 0; way < WAYS; way++) {
+            for (int kind = 0; kind < KINDS; kind++) {
+                long seen = atomic_exchange(&census[way][kind], 0);
+                if (got == SIGUSR2 && seen > 0) {
+                    printf("%9ld %s, %s\n", seen, ways[way], kinds[kind]);
+                }
+            }
+        }
+    }
     printf("%ld packets carried, and %ld lost\n", carried, lost);
 }

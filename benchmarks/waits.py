@@ -35,6 +35,7 @@ def main(day, records):
                 wait = int(row["answered_us"]) / 1000 - at_ms
                 seconds[at_ms // 1000].append(wait)
                 (bursts[at_ms, account] if together[at_ms, account] >= BURST else singles[at_ms // 1000]).append(wait)
+    print("rows due in the last 5 s:", sum(-5_000 <= at_ms < 0 for at_ms, _ in bids))
     print("Waits in ms: median, 90%, 99%, 99.9% and longest")
     print("single bids:", describe(wait for waits in singles.values() for wait in waits))
     print("their last seconds:", "; ".join(describe(singles[second]) for second in sorted(singles)[-3:]))
