@@ -9,12 +9,15 @@ import gavel.client.trader.Survey.Depth;
 import gavel.crypto.sign.VerifyingKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -26,9 +29,16 @@ import java.util.stream.Stream;
 final class Direct {
     private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
 
+    private record Sent(Given given, Saving saving) {}
+
     private final OwnAuction auction;
     private final Queue<Given> waiting = new ConcurrentLinkedQueue<>();
     private final Rounds<Boolean> rounds = new Rounds<>(this::serve);
+
+    /** Rows that have their answers from the validators, and whether a thread is on its way to judge them. */
+    private final Queue<Sent> answered = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean isJudgingDue = new AtomicBoolean();
 
     /** The folder's newest key at the last read. Only rounds use it. */
     private Optional<VerifyingKey> askedWith = Optional.empty();
@@ -61,10 +71,14 @@ final class Direct {
             Stream.generate(waiting::poll).takeWhile(Objects::nonNull).forEach(batch::add);
             batch.removeIf(this::isGivenUp);
             if (!batch.isEmpty()) {
-                auction.sender.collect();
-                auction.store
-                        .write(() -> batch.stream().map(this::store).toList())
-                        .forEach(Runnable::run);
+                List<Runnable> steps = new ArrayList<>();
+                List<Sent> rows = new ArrayList<>();
+                auction.store.transact(() -> {
+                    auction.sender.collect();
+                    batch.forEach(given -> steps.add(store(given, rows)));
+                });
+                steps.forEach(Runnable::run);
+                sendRows(rows);
             }
         } catch (NotSent _) {
             // Each has been told, and what has come since has a round of its own.
@@ -145,12 +159,12 @@ final class Direct {
     }
 
     /** Returns what follows once the write has ended. */
-    private Runnable store(Given given) {
+    private Runnable store(Given given, List<Sent> rows) {
         try {
             Time time = dated(given.caller());
             Command.Stored stored = given.command().storeInTurn(auction.survey.last(), timing(given.caller(), time));
             return stored.planned().isClean()
-                    ? () -> send(given, stored, time)
+                    ? () -> send(given, stored, time, rows)
                     : () -> answer(given, () -> {
                         throw given.command().stopped(given.caller(), stored);
                     });
@@ -184,25 +198,60 @@ final class Direct {
         return auction.trader.client.clock().carried().at(then);
     }
 
-    private void send(Given given, Command.Stored stored, Time time) {
+    private void send(Given given, Command.Stored stored, Time time, List<Sent> rows) {
         given.caller().stored(stored.slots(auction));
         Saving saving = new Saving(auction, given.caller(), stored, time.setAside());
         if (stored.planned().together()) {
             auction.trader.booksUnderWay.add(auction.id);
             answer(given, saving::sendBook);
         } else {
-            var _ = saving.sendRows().thenRun(() -> answer(given, saving::ofRows));
+            rows.add(new Sent(given, saving));
         }
+    }
+
+    /** Each is judged once its rows have their answers, or its patience is up. The sending goes on behind it. */
+    private void sendRows(List<Sent> rows) {
+        Iterator<CompletableFuture<Void>> answers = auction.sender
+                .sendUnawaited(rows.stream().map(sent -> sent.saving().words()).toList())
+                .iterator();
+        for (Sent sent : rows) {
+            var _ = answers.next()
+                    .completeOnTimeout(null, sent.saving().patience().toNanos(), TimeUnit.NANOSECONDS)
+                    .thenRun(() -> {
+                        answered.add(sent);
+                        if (!isJudgingDue.getAndSet(true)) {
+                            Thread.startVirtualThread(this::judge);
+                        }
+                    });
+        }
+    }
+
+    /** All that have come share one look and one write, so a busy account that falls behind catches up. */
+    private void judge() {
+        List<Runnable> replies = auction.trader.stores.look(() -> {
+            isJudgingDue.set(false);
+            return Stream.generate(answered::poll)
+                    .takeWhile(Objects::nonNull)
+                    .map(sent -> reply(sent.given(), sent.saving()::ofRows))
+                    .toList();
+        });
+        auction.store.keepLearnt();
+        replies.stream().skip(1).forEach(Thread::startVirtualThread);
+        replies.stream().limit(1).forEach(Runnable::run);
     }
 
     /** On a thread of its own, since the work may wait, and so may whatever the caller does with the answer. */
     private static void answer(Given given, Supplier<Saved> work) {
-        Thread.startVirtualThread(() -> {
-            try {
-                given.answer().complete(work.get());
-            } catch (RuntimeException | Error e) {
-                given.answer().completeExceptionally(e);
-            }
-        });
+        Thread.startVirtualThread(() -> reply(given, work).run());
+    }
+
+    /** Does the work, and returns what tells the caller. */
+    private static Runnable reply(Given given, Supplier<Saved> work) {
+        try {
+            Saved saved = work.get();
+            return () -> given.answer().complete(saved);
+        } catch (RuntimeException | Error e) {
+            return () -> given.answer().completeExceptionally(e);
+        }
     }
 }

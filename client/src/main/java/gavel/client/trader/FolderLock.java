@@ -10,12 +10,14 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one thread of one process at a time add to a folder's outboxes. A paused process keeps its lock, so the holder shows that
@@ -29,43 +31,64 @@ final class FolderLock {
     private static final ScheduledExecutorService PULSES = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("gavel-folder-lock").daemon().factory());
 
+    /** The files of the locks that this process holds. One timer serves them all, since waking its thread costs more than a lock. */
+    private static final Set<FileChannel> HELD = ConcurrentHashMap.newKeySet();
+
+    private static final AtomicBoolean IS_PULSING = new AtomicBoolean();
+
     /** A file lock belongs to the whole process, so all its threads that use a folder must share one of these. */
-    private static final Map<Path, FolderLock> BY_FOLDER = new ConcurrentHashMap<>();
+    private static final Map<Path, Shared> BY_FOLDER = new ConcurrentHashMap<>();
+
+    private static final class Shared {
+        /** The last pulse of a holder that was found paused, so that it is waited for only once. */
+        OptionalLong paused = OptionalLong.empty();
+    }
 
     private final Path folder;
-    /** The last pulse of a holder that was found paused, so that it is waited for only once. */
-    private OptionalLong paused = OptionalLong.empty();
+    private volatile @Nullable Shared known;
 
-    private FolderLock(Path folder) {
+    FolderLock(Path folder) {
         this.folder = folder;
     }
 
-    static FolderLock of(Path folder) {
+    void hold(Runnable work) {
+        Shared shared = shared();
+        synchronized (shared) {
+            hold(shared, work);
+        }
+    }
+
+    private Shared shared() {
         try {
             DurableFiles.createFolder(folder);
-            return BY_FOLDER.computeIfAbsent(folder.toRealPath(), FolderLock::new);
+            Shared shared = known;
+            if (shared == null) {
+                shared = BY_FOLDER.computeIfAbsent(folder.toRealPath(), _ -> new Shared());
+                known = shared;
+            }
+            return shared;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    synchronized void hold(Runnable work) {
+    private void hold(Shared shared, Runnable work) {
         boolean hasBegun = false;
         try (FileChannel file = FileChannel.open(
                 folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            boolean isTaken = take(file);
+            boolean isTaken = take(shared, file);
             hasBegun = true;
             if (!isTaken) {
                 work.run();
                 return;
             }
             pulse(file);
-            Future<?> pulsing =
-                    PULSES.scheduleWithFixedDelay(() -> pulse(file), PULSE_MS, PULSE_MS, TimeUnit.MILLISECONDS);
+            HELD.add(file);
             try {
+                pulseSoon();
                 work.run();
             } finally {
-                pulsing.cancel(false);
+                HELD.remove(file);
             }
         } catch (IOException e) {
             // Later only the closing can fail, which undoes none of the work.
@@ -75,8 +98,22 @@ final class FolderLock {
         }
     }
 
+    private static void pulseSoon() {
+        if (!IS_PULSING.getAndSet(true)) {
+            var _ = PULSES.schedule(FolderLock::pulseAll, PULSE_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private static void pulseAll() {
+        IS_PULSING.set(false);
+        for (FileChannel file : HELD) {
+            pulseSoon();
+            pulse(file);
+        }
+    }
+
     /** It polls, because the kernel takes two processes whose threads wait for each other's folders for a deadlock. */
-    private boolean take(FileChannel file) throws IOException {
+    private static boolean take(Shared shared, FileChannel file) throws IOException {
         OptionalLong last = OptionalLong.empty();
         long lastNs = System.nanoTime();
         while (file.tryLock() == null) {
@@ -88,8 +125,8 @@ final class FolderLock {
                 last = pulse;
                 lastNs = nowNs;
             }
-            if (pulse.equals(paused) || nowNs - lastNs > PAUSED_AFTER.toNanos()) {
-                paused = pulse;
+            if (pulse.equals(shared.paused) || nowNs - lastNs > PAUSED_AFTER.toNanos()) {
+                shared.paused = pulse;
                 return false;
             }
             LockSupport.parkNanos(RETRY.toNanos());

@@ -10,8 +10,6 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The second half of a {@link Direct} instruction: it sends what is stored, and says what the receipts show. */
@@ -45,15 +43,15 @@ final class Saving {
         this.setAside = setAside;
     }
 
-    /** It completes once each has an answer, or the patience is up. The sending goes on behind it. */
-    CompletableFuture<?> sendRows() {
-        Duration patience =
-                Futures.PATIENCE.plus(ROW.multipliedBy(stored.sealed().size()));
-        return auction.sender
-                .sendUnawaited(stored.sealed())
-                .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS);
+    List<Word> words() {
+        return stored.sealed();
     }
 
+    Duration patience() {
+        return Futures.PATIENCE.plus(ROW.multipliedBy(stored.sealed().size()));
+    }
+
+    /** The caller keeps what has been learnt. */
     Saved ofRows() {
         if (auction.look(_ -> stored.sealed().stream().anyMatch(Saving::mayLackFunds)) && !auction.isInTheRush()) {
             // The alerts then tell by how much another machine has overspent.
@@ -77,6 +75,7 @@ final class Saving {
                     .map(new Committing(auction, stored.sealed(), Progress.NONE, Futures.PATIENCE)::send);
             return saved(() -> commit.stream().map(this::row).toList());
         } finally {
+            auction.store.keepLearnt();
             auction.trader.booksUnderWay.remove(auction.id);
         }
     }
@@ -92,7 +91,6 @@ final class Saving {
                     auction.fundsAsOfNs(view),
                     auction.alerts(view));
         });
-        auction.store.keepLearnt();
         if (metAnOrder) {
             var _ = auction.survey.start(Survey.Depth.TIME);
         }

@@ -85,9 +85,15 @@ final class Sender {
         collect();
     }
 
-    /** Sends as {@link #send} does, and completes once each has an answer for {@link #collect}. */
-    CompletableFuture<Void> sendUnawaited(List<Word> words) {
-        return CompletableFuture.allOf(stores.look(() -> start(words)).toArray(CompletableFuture<?>[]::new));
+    /** Sends as {@link #send} does. Each group's future completes once its words have answers for {@link #collect}. */
+    List<CompletableFuture<Void>> sendUnawaited(List<List<Word>> groups) {
+        return stores.look(() -> {
+            var _ = start(groups.stream().flatMap(List::stream).toList());
+            return groups.stream()
+                    .map(words -> CompletableFuture.allOf(
+                            due(words).map(onTheirWay::get).toArray(CompletableFuture<?>[]::new)))
+                    .toList();
+        });
     }
 
     /** Waits in the same way for such words that other callers have sent. */
@@ -153,11 +159,7 @@ final class Sender {
 
     private List<CompletableFuture<Void>> start(List<Word> words) {
         collect();
-        List<Word> due = words.stream()
-                .filter(word -> !word.isProven())
-                .map(Word::witness)
-                .distinct()
-                .toList();
+        List<Word> due = due(words).distinct().toList();
         Map<Boolean, List<Word>> byIsChange = due.stream()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .collect(Collectors.groupingBy(word -> word.isWithdrawal()
@@ -176,6 +178,10 @@ final class Sender {
                             onTheirWay.put(word, fates.next().thenAccept(fate -> arrived.add(new Answer(word, fate)))));
                 }));
         return due.stream().map(onTheirWay::get).toList();
+    }
+
+    private static Stream<Word> due(List<Word> words) {
+        return words.stream().filter(word -> !word.isProven()).map(Word::witness);
     }
 
     private List<CompletableFuture<Fate>> dispatch(List<Word> alike, boolean changes) {

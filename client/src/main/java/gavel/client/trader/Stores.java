@@ -24,12 +24,14 @@ final class Stores {
     private final int shard;
     private final Catalogue catalogue;
     private final PerListing<Store> stores = new PerListing<>(Store::new);
+    private final FolderLock lock;
     private long looks;
 
     Stores(AccountFolder folder, int shard, Catalogue catalogue) {
         this.catalogue = catalogue;
         this.folder = folder;
         this.shard = shard;
+        this.lock = new FolderLock(folder.auctions());
     }
 
     Store of(Digest auction) {
@@ -238,8 +240,9 @@ final class Stores {
             words.recalled();
         }
 
-        private void transact(Runnable work) {
-            FolderLock.of(folder.auctions()).hold(() -> {
+        /** A {@link #write} on the caller's own thread, which nobody may interrupt. */
+        void transact(Runnable work) {
+            lock.hold(() -> {
                 var _ = look(() -> {
                     try {
                         work.run();

@@ -66,7 +66,7 @@ class FolderLockTest {
     }
 
     private static FolderLock lock(Path home, String account) {
-        return FolderLock.of(home.resolve(account));
+        return new FolderLock(home.resolve(account));
     }
 
     /** Holds the folder "a". */
