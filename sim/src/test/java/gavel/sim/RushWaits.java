@@ -7,7 +7,7 @@ import static gavel.sim.world.Agenda.MS;
 
 import gavel.sim.world.Machine;
 
-/** Prints the waits of 4,000 simulated bids for each day that is named: calm, stalls, loss, gone or starved. For comparing policies. */
+/** Prints the waits of 4,000 simulated bids for each day that is named: calm, stalls, loss, gone, starved or crowded. For comparing policies. */
 final class RushWaits {
     private static final long FROM_MS = Long.getLong("from", -8_000);
 
@@ -25,6 +25,7 @@ final class RushWaits {
                     rush.at(FROM_MS, () -> rush.starve(rush.machines.subList(7, 9), Long.getLong("packetNs", 18_000)));
                     rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
                 }
+                case "crowded" -> rush.at(FROM_MS, () -> rush.shareNetwork(Long.getLong("packetNs", 20_000)));
                 default -> throw new IllegalArgumentException("no such day: " + day);
             }
             rush.run(FROM_MS);

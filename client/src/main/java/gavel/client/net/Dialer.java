@@ -124,6 +124,8 @@ public final class Dialer implements AutoCloseable {
                 .group(loop.thread())
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                // It ends with one packet and not five. Whatever is unanswered by then has failed anyway.
+                .option(ChannelOption.SO_LINGER, 0)
                 .disableResolver()
                 .handler(handshake)
                 .connect(address)

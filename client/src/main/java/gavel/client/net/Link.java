@@ -375,7 +375,7 @@ public final class Link {
             });
         }
         if (channel != null) {
-            var _ = channel.close();
+            Tls.drop(channel);
         }
         links.forget(this);
     }

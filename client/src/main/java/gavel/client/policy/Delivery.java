@@ -206,8 +206,9 @@ public final class Delivery {
         } else if (!lookout.noticed
                 && waves == 1
                 && routes.isBusy()
+                && deadline.untilCloseNs() > 4 * routes.noticeNs()
                 && send(1, 0, route -> route.isOpen() && !standby.isAt(route))) {
-            // One copy is fewer packets than a ping on each.
+            // One copy is fewer packets than a ping on each, and there is time for it to meet a dead validator too.
             takeAPlace();
         } else if (!lookout.noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
             seek();
@@ -279,11 +280,6 @@ public final class Delivery {
         }
         attempt.route.blame(Grade.FAILED, transport.monotonicNs());
         moveOn(attempt);
-    }
-
-    /** If the first validator has stalled, a standby says so a tick after its own notice was due. */
-    long untilStandbyIsLateNs() {
-        return waves == 1 && standby.isWaiting() && routes.isBusy() ? routes.calmNoticeNs() * 3 / 2 - ageNs() : 0;
     }
 
     void onStandbyGone(boolean mayHaveBeenTaken) {

@@ -17,6 +17,7 @@ final class Lookout {
     private final Routes routes;
     private final Transport transport;
     private long receiptDueNs;
+    private long wayNs;
     private boolean drawnOut;
 
     Lookout(Delivery delivery, Routes routes) {
@@ -53,7 +54,9 @@ final class Lookout {
         long trustNs = routes.trustNs();
         long hadNs = delivery.ageNs() + delivery.deadline.untilCloseNs();
         long lastCallNs = Math.min(hadNs / 2, hadNs - Math.max(FOR_THE_COPIES_NS, trustNs));
-        long askedNs = routes.calmNoticeNs() + expectedNs * 3 / 2;
+        // The receipt comes the same way as the first notice did.
+        wayNs = wayNs > 0 ? wayNs : Math.min(delivery.ageNs(), routes.noticeNs());
+        long askedNs = wayNs + routes.calmNoticeNs() - routes.roundTripNs() + expectedNs * 3 / 2;
         long allowedNs = Math.min(askedNs, Math.max(trustNs, Math.min(lastCallNs, Deadline.LONG_NS)));
         receiptDueNs = delivery.startNs + Math.max(allowedNs, receiptDueNs - delivery.startNs);
         drawnOut |= askedNs > trustNs;
@@ -78,8 +81,6 @@ final class Lookout {
             }
             if (noticed && receiptDueNs - nowNs > 0) {
                 lookIn(receiptDueNs - nowNs);
-            } else if (!noticed && delivery.untilStandbyIsLateNs() > 0) {
-                lookIn(delivery.untilStandbyIsLateNs());
             } else if ((mayBeBehind && nowNs - dueNs > BEHIND_NS)
                     || delivery.attempts.any(attempt -> attempt.replied)) {
                 lookIn(BEHIND_NS, false);

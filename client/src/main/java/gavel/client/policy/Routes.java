@@ -155,8 +155,11 @@ public final class Routes {
         return routes;
     }
 
+    /** Where ticks are slow, notices wait in the same queues, and a copy for each late one would keep those full. */
     long noticeNs() {
-        return notice.ns(roundTripNs, transport.monotonicNs());
+        long calmNs = calmNoticeNs();
+        long busyNs = Math.clamp(TimeUnit.MILLISECONDS.toNanos(expectedMs), calmNs * 3 / 2, calmNs * 5 / 2);
+        return Math.max(notice.ns(roundTripNs, transport.monotonicNs()), isBusy() ? busyNs : 0);
     }
 
     long calmNoticeNs() {

@@ -28,6 +28,7 @@ import gavel.rehearsal.workload.Workload;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -287,9 +288,8 @@ public final class LoadHost implements AutoCloseable {
      * the kernel for it. This is a soft limit: a day that needs more gets it.
      */
     private static void stopHeapGrowth() {
-        long usedBytes =
-                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-        long limitBytes = Math.min(Runtime.getRuntime().maxMemory(), 3 * usedBytes / 2 + HEADROOM_BYTES);
+        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        long limitBytes = Math.clamp(3 * heap.getUsed() / 2 + HEADROOM_BYTES, heap.getInit(), heap.getMax());
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
     }
