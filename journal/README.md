@@ -113,6 +113,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [A trader's histories](histories.md) | transcripts that are played from three kinds of folder, and a name for each slip |
 | [Unread columns](unread-columns.md) | a column that is not read must be marked, and no title is guessed at |
 | [The desk on lines](desk-on-lines.md) | one way for every instruction, beside a script too |
+| [A firm of several people](firm.md) | a book for one border as a set with no sweep; users, their tokens and the log |
 | [A reader's own board](own-board.md) | the reader serves it, and asks a quorum |
 | [Readers](readers.md) | one request and one certificate for all of a reader's lots |
 | [The board and the desk](browser.md) | the bidding page runs on the trader's machine, and the bundles are committed |

@@ -368,3 +368,8 @@ A second reader found it stricter on invariants, and slightly looser on reach, w
 
 The first draft of `DailyRunFaultsTest.withoutAQuorumItSaysSoAndAfterwardsDoesEachThingOnce` expected `days_unlisted 0` from a command that has never heard a quorum. By design that command does not know, and leaves the metric out.
 The test now demands that it is absent, and that no listing is begun. No second reader has checked this yet.
+
+## The oracle and books for one border
+
+Both of the oracle's lots now have a border, so its listings have other ids. `Hearing.isLive` looks at each line of an instruction, which is the same for all but a border's book.
+`Carrying` lets `bid again` go on after a border's book that was to change no waiting bid. [Both changes followed failures](firm.md#a-book-for-one-border) of the new verb. No second reader has checked them yet.

@@ -60,9 +60,10 @@ def test_a_call_that_arrives_behind_a_later_one_is_no_bad_input(market, desk, mo
     auction = desk.auction(market.list("overtaken"))
     earlier_ns = time.time_ns()
     auction.put([{"lot": "cable", "amount": 50}])
-    with monkeypatch.context() as held_up, pytest.raises(Overtaken):
+    with monkeypatch.context() as held_up:
         held_up.setattr(time, "time_ns", lambda: earlier_ns - 2_000_000_000)
-        auction.put([{"lot": "cable", "amount": 60}])
+        with pytest.raises(Overtaken):
+            auction.put([{"lot": "cable", "amount": 60}])
     assert standing(auction) == {"cable 50.00 None "}
     auction.withdraw_all()
 

@@ -89,7 +89,8 @@ class Auction:
         """Makes the account's bids equal to the rows, all or nothing. Bids that are not among them are withdrawn.
 
         It returns only once the book has a verified receipt, and a quorum has shown nothing that overrides it.
-        With `borders` it sets only the bids on those, and leaves all others alone. `allow` names the kinds of slip that are meant.
+        With `borders` it sets only the bids on those, and leaves all others alone.
+        `allow` names the kinds of slip that are meant.
         """
         given_ns = time.time_ns()
         body: dict[str, object] = {"rows": self._encode(rows)}

@@ -29,6 +29,14 @@ class BorderBooksTest {
     }
 
     @Test
+    void aStepThatLeavesItsLineToOneWithAnotherDepositIsSaidToRankAnew() {
+        Transcript.check("""
+                main> set_border north 50 +6000
+                main> set_border north 50 +2500, north 50 +6000
+                """);
+    }
+
+    @Test
     void aLaterOneKeepsOutTheRowsOfOneThatIsCommittedLate() {
         Transcript.check("""
                 main held_commit> set_border DE 50x90 peak

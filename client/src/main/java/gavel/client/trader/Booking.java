@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Plans a book: the one set that makes the account's bids, or those on some borders, equal to the rows, whatever was said before. */
 final class Booking {
+    private record Offer(Optional<Ask> ask, Optional<Money> deposit, boolean isNamed) {}
+
     private final Planner planner;
     private final View view;
     private final Revision revision;
@@ -93,14 +95,14 @@ final class Booking {
     private void plan(String lot, List<Row> rows) {
         Map<LineId, Row> byLine = rows.stream().collect(Collectors.toMap(Row::id, row -> row));
         // What the bids ask that do not stay as they are.
-        Set<Map.Entry<Optional<Ask>, Boolean>> leaving = new HashSet<>();
+        Set<Offer> leaving = new HashSet<>();
         for (LineView line : view.on(lot)) {
             Row row = byLine.get(line.id());
             line.firm()
                     .filter(firm -> !firm.isWithdrawal())
                     .filter(firm -> row == null
-                            || !firm.amount.equals(Optional.of(row.wish().ask())))
-                    .ifPresent(firm -> leaving.add(Map.entry(firm.amount, firm.isNamed())));
+                            || !firm.amount.equals(Optional.of(row.wish().ask())) || !offer(row).deposit().equals(Optional.of(firm.deposit)))
+                    .ifPresent(firm -> leaving.add(new Offer(firm.amount, Optional.of(firm.deposit), firm.isNamed())));
             if (row == null) {
                 line.liveBid().ifPresent(bid -> withdraw(line, bid));
             }
@@ -117,9 +119,12 @@ final class Booking {
                 .sorted(Comparator.comparing(row -> row.id().line()))
                 .forEachOrdered(row -> set(
                         row,
-                        leaving.contains(Map.entry(
-                                Optional.of(row.wish().ask()),
-                                !row.wish().reference().isEmpty()))));
+                        leaving.contains(offer(row))));
+    }
+
+    private Offer offer(Row row) {
+        Wish wish = row.wish();
+        return new Offer(Optional.of(wish.ask()), wish.deposit().or(() -> planner.limits.standardDeposit(wish.lot())), !wish.reference().isEmpty());
     }
 
     /** An unchanged row is sealed too, to override an earlier change that no read shows yet. */
