@@ -43,9 +43,9 @@ def test_a_user_sets_the_book_of_its_border_and_nothing_else(market, desk, addre
     market.gavel("firm add anna --right trade --border DE>FR --account hydro")
     origin, token = address.split("#")
     firm = httpx.get(origin + "api/firm", headers={"authorization": f"Bearer {token}"}, trust_env=False).json()
-    auction = desk.auction(market.list("shared"))
+    auction = desk.auction(market.list("firm"))
     auction.set_book(BOOK)
-    annas = Desk(firm["users"][0]["address"]).auction("shared")
+    annas = Desk(firm["users"][0]["address"]).auction("firm")
     with pytest.raises(Declined, match="anna may trade only on DE>FR"):
         annas.withdraw_all()
     assert counts(annas.set_book(BOOK[:1], borders="DE>FR")) == (0, 0, 2, 1)

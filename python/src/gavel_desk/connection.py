@@ -63,7 +63,8 @@ class Connection:
         with httpx.Client(base_url=self._api, timeout=timeout, trust_env=False, verify=False) as http:
             challenge = secrets.token_hex(16)
             proof = hmac.new(self._token.encode(), challenge.encode(), "sha256").hexdigest()
-            asked = {"challenge": challenge, "user": self._token.rpartition("~")[0]}
+            user = self._token.rpartition("~")[0]
+            asked = {"challenge": challenge} | ({"user": user} if user else {})
             if proof not in http.get("proof", params=asked, extensions={"trace": _send_at_once}).text:
                 raise Declined(
                     "no desk has this address. Use the one that 'gavel desk' printed: it is new at every start,"

@@ -67,8 +67,8 @@ class FirmTest {
                 .flatMap(it -> Stream.iterate(10, amount -> amount <= 20, amount -> amount + 1)
                         .map(amount -> book(
                                 it.getKey(),
-                                it.getValue().split(" ")[0],
-                                it.getValue().split(" ")[1],
+                                it.getValue().split(" ", -1)[0],
+                                it.getValue().split(" ", -1)[1],
                                 amount)))
                 .toList();
         assertThat(replies).map(reply -> reply.body().path("verdict").asText()).containsOnly("confirmed");

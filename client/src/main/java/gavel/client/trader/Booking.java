@@ -101,7 +101,8 @@ final class Booking {
             line.firm()
                     .filter(firm -> !firm.isWithdrawal())
                     .filter(firm -> row == null
-                            || !firm.amount.equals(Optional.of(row.wish().ask())) || !offer(row).deposit().equals(Optional.of(firm.deposit)))
+                            || !firm.amount.equals(Optional.of(row.wish().ask()))
+                            || !offer(row).deposit().equals(Optional.of(firm.deposit)))
                     .ifPresent(firm -> leaving.add(new Offer(firm.amount, Optional.of(firm.deposit), firm.isNamed())));
             if (row == null) {
                 line.liveBid().ifPresent(bid -> withdraw(line, bid));
@@ -117,14 +118,15 @@ final class Booking {
                 .forEach(line -> stage(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, ""));
         rows.stream()
                 .sorted(Comparator.comparing(row -> row.id().line()))
-                .forEachOrdered(row -> set(
-                        row,
-                        leaving.contains(offer(row))));
+                .forEachOrdered(row -> set(row, leaving.contains(offer(row))));
     }
 
     private Offer offer(Row row) {
         Wish wish = row.wish();
-        return new Offer(Optional.of(wish.ask()), wish.deposit().or(() -> planner.limits.standardDeposit(wish.lot())), !wish.reference().isEmpty());
+        return new Offer(
+                Optional.of(wish.ask()),
+                wish.deposit().or(() -> planner.limits.standardDeposit(wish.lot())),
+                !wish.reference().isEmpty());
     }
 
     /** An unchanged row is sealed too, to override an earlier change that no read shows yet. */
