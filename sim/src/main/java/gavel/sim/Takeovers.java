@@ -71,6 +71,8 @@ final class Takeovers {
         over = true;
         for (Machine old : fleet.replaced()) {
             if (planned.contains(old)) {
+                old.slowDisk(0);
+                old.makeRoom();
                 old.start();
                 old.resume();
             } else if (fleet.mayStillAct(old)) {
