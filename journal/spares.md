@@ -52,8 +52,17 @@ learns every promise, however many spares start. With 10 machines gone, none get
 The core does not count how many spares are fetching batches: a hard count needs a lock that a dead spare or two liars would hold for ever. The spare's program keeps to two, and the promise counts every one.
 
 **H. A running machine's handover takes no liar's place.** It stops voting, syncs the move, and only then tells its memory, so that memory is final and is what a restart on its own disk would have had. Until then the spare
-says nothing for V. Batches come by their hashes from any holder. Two things are not handed over, as with any lost disk: a seal whose report no process has stored, for which the spare has its clock, and
+says nothing for V. Batches come by their hashes from any holder, the old machine first, and none that it promised is forgiven on the peers' word. Two things are not handed over, as with any lost disk: a seal whose report no process has stored, for which the spare has its clock, and
 the urgent orders that V holds, which the spare has only once a peer offers them.
+
+## What the simulator found
+
+All four were in the handover from a running machine, or before a spare's move. None broke A to G.
+
+- A start forgives a promised batch once 13 peers say that they lack it. With 6 liars that holds only if the old disk is counted as lost, so a handover left a batch on too few disks. What the old machine promised now stays owed.
+- The same, after the new machine restarted and forgot which those were. It now asks the old one at each start until it has them.
+- A new machine waited for batches that only the old one had among the living. It now fetches from that one first.
+- A spare that had its first answers early never learned that the peers it lacked had moved, since gossip goes only to machines that run a process. It now asks everyone until it has moved.
 
 ## What was considered
 

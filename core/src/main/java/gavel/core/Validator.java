@@ -468,6 +468,13 @@ public final class Validator {
                         .allMatch(run -> run.lanes().inheritance().isRefilled())) {
             recovery.refilled();
         }
+        if (recovery.isTakingOver()
+                && self.active()
+                && !recovery.refilling()
+                && runs.values().stream()
+                        .allMatch(run -> run.lanes().inheritance().holdsAllVotedFor())) {
+            recovery.tookOver();
+        }
         refilled |= self.active()
                 && !recovery.refilling()
                 && log.holdsHistory()

@@ -6,6 +6,8 @@ import static gavel.sim.world.Agenda.SECOND;
 
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
+import gavel.core.recovery.Recovery;
+import gavel.core.recovery.Takeover;
 import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -128,6 +130,17 @@ final class Stage {
     void wipe(int validator) {
         var _ = fleet.loseDisk(machine(validator), machine(validator).disk().blank());
         machine(validator).start();
+    }
+
+    /** Starts a spare in the place of a machine that is off. */
+    Machine takeOver(Machine old) {
+        Machine spare = old.spare("spare", false);
+        fleet.replace(old, spare, Takeover.GONE);
+        fleet.scrap(old);
+        fleet.allowed(spare);
+        Recovery.takeOver(spare.disk(), Takeover.GONE);
+        spare.disk().afterSync(spare::start);
+        return spare;
     }
 
     void restart(int validator) {

@@ -160,6 +160,10 @@ public final class Recovery {
     public void refilled() {
         FILLED.put(self.store(), true);
         refilling = false;
+    }
+
+    /** So is every batch that this validator may have voted for, and the old machine is needed no more. */
+    public void tookOver() {
         succession.end();
     }
 
@@ -189,12 +193,14 @@ public final class Recovery {
         if (heard || !askable || self.retired()) {
             return;
         }
-        // A peer that was refilling may have finished, so it is asked again.
+        // A peer that was refilling may have finished, so it is asked again. A spare asks all again until it has moved,
+        // since no gossip reaches it and the peers that it lacks may move meanwhile.
         List<Peer> wanted = self.shardPeers().stream()
                 .filter(peer -> peer.validator() != self.validator())
-                .filter(peer -> Optional.ofNullable(replies.get(peer.validator()))
-                        .map(Tell::refilling)
-                        .orElse(true))
+                .filter(peer -> succession.mayMove()
+                        || Optional.ofNullable(replies.get(peer.validator()))
+                                .map(Tell::refilling)
+                                .orElse(true))
                 .toList();
         self.host().send(wanted, question);
         if (formersReply.isEmpty()) {
@@ -290,7 +296,7 @@ public final class Recovery {
 
     /** One that can get its old machine's memory does not answer without it. */
     private boolean answersPeers() {
-        return runsHere() && !succession.waitsForFormer();
+        return runsHere() && !succession.lacksFormersMemory();
     }
 
     private boolean runsHere() {
@@ -329,7 +335,7 @@ public final class Recovery {
         int others = self.cluster().quorum() - 1;
         int whole = Math.min(others, self.cluster().size() - others);
         return replies.values().stream().filter(tell -> !tell.refilling()).count()
-                        >= (succession.isUnderWay() ? Math.max(whole, others - 1) : whole)
+                        >= ((succession.isUnderWay() && refilling) ? Math.max(whole, others - 1) : whole)
                 && (formersReply.isPresent() || !succession.waitsForFormer());
     }
 

@@ -15,24 +15,30 @@ final class Succession {
     /** Present once the leave is used. */
     private static final Table<Address> FORMER = new Table<>("former-machine", Address.class);
 
+    /** Present once this disk has a running machine's promises. Each start still asks that machine, until it has the batches too. */
+    private static final Table<Boolean> INHERITED = new Table<>("inherited", Boolean.class);
+
     private final Self self;
     private final Whereabouts whereabouts;
     private Optional<Takeover> leave;
     private Optional<Address> former;
+    private boolean inherited;
 
     Succession(Self self, Whereabouts whereabouts) {
         this.self = self;
         this.whereabouts = whereabouts;
         this.leave = LEAVE.get(self.store());
         this.former = FORMER.get(self.store());
+        this.inherited = INHERITED.get(self.store()).isPresent();
     }
 
     static void allow(Store store, Takeover takeover) {
         LEAVE.put(store, takeover);
         FORMER.delete(store);
+        INHERITED.delete(store);
     }
 
-    /** From the leave until the disk is full. */
+    /** From the leave until the disk has every unsettled batch that it owes. */
     boolean isUnderWay() {
         return leave.isPresent();
     }
@@ -71,11 +77,14 @@ final class Succession {
         FORMER.put(self.store(), from);
     }
 
-    /** The former machine's promises are on this disk, so a restart need not wait for it again. */
+    boolean lacksFormersMemory() {
+        return waitsForFormer() && !inherited;
+    }
+
     void inherited() {
-        if (waitsForFormer()) {
-            leave = Optional.of(Takeover.GONE);
-            LEAVE.put(self.store(), Takeover.GONE);
+        if (lacksFormersMemory()) {
+            inherited = true;
+            INHERITED.put(self.store(), true);
         }
     }
 
