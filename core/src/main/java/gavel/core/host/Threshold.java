@@ -31,6 +31,8 @@ public enum Threshold {
     TICK_PATIENCE_MS(Timer.TICK_PATIENCE.ms()),
     /** Heads whose shares are put off in case a link comes. They are about a second's work for a shard. */
     DEFERRED_HEADS(131_072),
+    /** Entries still to check, for each worker, past which they go before the shares after the close. */
+    UNSEEN_LINKS(4096),
     /** From so long before the close, an owner proposes in every tick. */
     WAVES_END_MS(Timer.WAVES_END.ms()),
     /** Bundles whose witnesses' signatures are verified in one job. */

@@ -18,8 +18,8 @@ public enum Timer {
 
     /** The least time between two ticks. */
     TICK_SPACING(ofMillis(8)),
-    /** A slow machine spaces its ticks up to this far apart, so that they take under half of it. */
-    LONGEST_TICK_SPACING(ofMillis(64)),
+    /** A slow machine spaces its ticks up to this far apart, so that they take about a third of it. */
+    LONGEST_TICK_SPACING(ofMillis(48)),
     /** A tick's wait for a quorum's ticks, which may have nothing to say. */
     TICK_PATIENCE(ofMillis(30)),
     /** Its further wait for the slowest peers. */
@@ -131,6 +131,8 @@ public enum Timer {
     VOUCH_DISTRUST(ofSeconds(3)),
     /** Between the questions of a process that is far behind with its checks. */
     VOUCH_ASK_AGAIN(ofMillis(500)),
+    /** From so long before the close, a process with full cores leaves these checks for afterwards while its receipts are slow. */
+    CHECKS_YIELD(ofSeconds(2)),
     /** Between comparisons of the lanes' tips with the peers. */
     COMPARE_TIPS(ofMillis(300)),
     /** Between searches for lanes that have stopped with no record. */

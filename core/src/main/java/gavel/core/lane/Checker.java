@@ -1,5 +1,7 @@
 package gavel.core.lane;
 
+import gavel.core.host.Timer;
+import java.util.function.BiPredicate;
 import gavel.core.host.HeapSpace;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
@@ -92,6 +94,7 @@ public final class Checker implements FirmLanes {
     private final Replica replica;
     private final EntryTable table;
     private final Vouchers vouchers;
+    private final long closeNs;
     private final BooleanSupplier awaited;
     private final BiConsumer<List<CheckedBatch>, Runnable> file;
     private final Runnable onChange;
@@ -111,6 +114,7 @@ public final class Checker implements FirmLanes {
             Replica replica,
             EntryTable table,
             Vouchers vouchers,
+            long closeNs,
             BooleanSupplier awaited,
             BiConsumer<List<CheckedBatch>, Runnable> file,
             Runnable onChange) {
@@ -118,12 +122,13 @@ public final class Checker implements FirmLanes {
         this.replica = replica;
         this.table = table;
         this.vouchers = vouchers;
+        this.closeNs = closeNs;
         this.awaited = awaited;
         this.file = file;
         this.onChange = onChange;
     }
 
-    /** The certified entries that are not in the book yet. After a start that is nearly all. */
+    @Override
     public int behind() {
         return replica.lanes().stream()
                 .mapToInt(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
@@ -140,23 +145,19 @@ public final class Checker implements FirmLanes {
     /** Starts jobs for whatever is firm and unchecked. */
     public void advance() {
         restampWholeLanes();
-        while (jobs
-                < (self.strain().isHigh() && !awaited.getAsBoolean()
-                        ? 1
-                        : self.host().workers())) {
-            Load load = take();
+        boolean isLate = awaited.getAsBoolean();
+        boolean isPressed = !isLate && isPressed();
+        while (jobs < (isLate ? self.host().workers() : jobsBesideReceipts(isPressed))) {
+            Load load = take((lane, number) ->
+                    isLate || isPressed ? vouchers.isChecker(lane) : !vouchers.await(lane, number));
+            if (load.isEmpty() && isLate) {
+                // Results wait, so no worker waits for the peers' word.
+                load = take((_, _) -> true);
+            }
             if (load.isEmpty()) {
                 return;
             }
-            jobs++;
-            checking.add(load);
-            self.host().work(priority(), () -> load.check(self.heapSpace()), batches -> {
-                load.checked = batches;
-                while (!checking.isEmpty() && !checking.element().checked.isEmpty()) {
-                    Load next = checking.remove();
-                    file.accept(next.checked, () -> finish(next));
-                }
-            });
+            start(load);
         }
     }
 
@@ -186,6 +187,31 @@ public final class Checker implements FirmLanes {
         return replica.isCut() && replica.lanes().stream().allMatch(lane -> complete(lane.id()));
     }
 
+    /** Whether the cores are full so near the close that a slow round of votes loses bids. No vote waits for these checks. */
+    private boolean isPressed() {
+        return self.host().wallNs() >= closeNs - Timer.CHECKS_YIELD.ns()
+                && self.host().spareWorkers() == 0;
+    }
+
+    private int jobsBesideReceipts(boolean isPressed) {
+        if (isPressed && self.strain().hasSlowReceipts()) {
+            return 0;
+        }
+        return self.strain().isHigh() ? 1 : self.host().workers();
+    }
+
+    private void start(Load load) {
+        jobs++;
+        checking.add(load);
+        self.host().work(priority(), () -> load.check(self.heapSpace()), batches -> {
+            load.checked = batches;
+            while (!checking.isEmpty() && !checking.element().checked.isEmpty()) {
+                Load next = checking.remove();
+                file.accept(next.checked, () -> finish(next));
+            }
+        });
+    }
+
     /** Once there is a cut, receipts wait for what is left, and must not queue behind the opening. */
     private Host.Priority priority() {
         return replica.isCut() ? Host.Priority.URGENT : Host.Priority.NORMAL;
@@ -194,11 +220,13 @@ public final class Checker implements FirmLanes {
     /**
      * Takes the earliest batches of all lanes. After a start that reads the disk in the order in which it was written, finds each
      * link's target before the link, and leaves the latest entries in memory.
+     *
+     * @param isDue whether to check the batch with this number, which lacks the peers' word
      */
-    private Load take() {
+    private Load take(BiPredicate<LaneId, Integer> isDue) {
         Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
         Queue<StampedBatch> ready = new PriorityQueue<>(Comparator.comparingLong(StampedBatch::stampNs));
-        replica.lanes().forEach(lane -> nextReady(lane.id()).ifPresent(ready::add));
+        replica.lanes().forEach(lane -> nextReady(lane.id(), isDue).ifPresent(ready::add));
         while (!load.isFull() && !ready.isEmpty()) {
             StampedBatch batch = ready.remove();
             LaneId lane = batch.header().lane();
@@ -207,16 +235,16 @@ public final class Checker implements FirmLanes {
                 self.host().mark(Mark.TRUSTED_SIGNATURES);
             }
             load.add(batch, vouched || wasAdmittedHere(lane));
-            nextReady(lane).ifPresent(ready::add);
+            nextReady(lane, isDue).ifPresent(ready::add);
         }
         return load;
     }
 
-    private Optional<StampedBatch> nextReady(LaneId lane) {
+    private Optional<StampedBatch> nextReady(LaneId lane, BiPredicate<LaneId, Integer> isDue) {
         int number = of(lane).started + 1;
         return replica.lane(lane)
                 .firm(number)
-                .filter(_ -> vouchers.cover(lane, number) || awaited.getAsBoolean() || !vouchers.await(lane, number));
+                .filter(_ -> vouchers.cover(lane, number) || isDue.test(lane, number));
     }
 
     /** This boot's own lane has only entries that it checked on arrival. */

@@ -25,4 +25,9 @@ public interface FirmLanes {
 
     /** Whether this shard's cut is in the log and every lane is complete. */
     boolean complete();
+
+    /** The certified entries that are not checked and filed yet. After a start that is nearly all. */
+    default int behind() {
+        return 0;
+    }
 }

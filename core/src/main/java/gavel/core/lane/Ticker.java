@@ -31,8 +31,8 @@ public final class Ticker {
         SYNCING
     }
 
-    /** Signing is about a twentieth of what a tick costs whatever it carries, so ticks take under half of a machine. */
-    private static final int SPACING_PER_SIGNING_TIME = 48;
+    /** Signing is about a thirtieth of what a tick costs whatever it carries, so ticks take a third of a machine. */
+    private static final int SPACING_PER_SIGNING_TIME = 96;
 
     /** The core wakes so many ticks before a quorum's, to deal with those that have come while nothing waits for it. */
     private static final int WAKE_AHEAD = 3;

@@ -141,7 +141,7 @@ public final class Vouchers {
     }
 
     /** The checkers are the lane's owner and those after it, passing over the silent. */
-    private boolean isChecker(LaneId lane) {
+    boolean isChecker(LaneId lane) {
         int ahead = 0;
         for (int other = lane.owner();
                 other != self.validator();

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This validator as the opener of one chunk. It asks only a quorum, and spares in place of those who fail it.
- * After the close it invites the rest too, and takes the quickest, so idle machines relieve those that are behind.
+ * After the close it invites those of the rest that have no backlog, and takes the quickest, so idle machines relieve those that are behind.
  *
  * <pre>
  * collecting -> proposed     a quorum's shares have come, and are combined
@@ -139,6 +139,7 @@ final class Attempt {
         for (int spare : state.order) {
             if (!answers.hasAsked(spare)
                     && parts.peers().isWilling(spare)
+                    && !parts.peers().isQueued(spare, 0)
                     && parts.blinds().admit(spare, form)
                     && invited.add(spare)) {
                 self.send(spare, new Invite(parts.auction(), state.id, skipped, form));

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  */
 final class Deferral {
 
+    /** Machines that open so many have time for shares until {@link Timer#LAST_SECONDS}. */
+    private static final int ROOMY_HEADS_PER_SECOND = 25_000;
+
     private final Self self;
     private final long closeNs;
     private int addedSinceCount;
@@ -58,7 +61,7 @@ final class Deferral {
      */
     List<ChunkState> takeDue(boolean closed, HeadFinder finder) {
         long seenNs = finder.seenUntilNs();
-        boolean all = finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2);
+        boolean all = finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2 && !finder.isFarBehind());
         List<ChunkState> due = new ArrayList<>();
         while (!waiting.isEmpty() && (all || isDue(waiting.first().source.stampNs(), seenNs))) {
             due.add(waiting.removeFirst());
@@ -93,8 +96,15 @@ final class Deferral {
      * shares, it waits for only a part. A longer wait would save shares, but would leave more of them for the close.
      */
     private boolean isDue(long stampNs, long seenNs) {
-        long earlyNs = (closeNs - Timer.LAST_SECONDS.ns() - stampNs) / 10 * 8;
+        long earlyNs = (closeNs - lastSecondsNs() - stampNs) / 10 * 8;
         long lateNs = (closeNs - Timer.LAST_BIDS.ns() - stampNs) / 10 * 3;
         return seenNs - stampNs >= Math.max(earlyNs, lateNs);
+    }
+
+    /** The slower a shard's machines are, the earlier the rush fills them. */
+    private long lastSecondsNs() {
+        long leastNs = Timer.LAST_SECONDS.ns();
+        long heads = Math.max(1, self.liveness().quorumHeadsPerSecond());
+        return Math.clamp(leastNs * ROOMY_HEADS_PER_SECOND / heads, leastNs, 3 * leastNs);
     }
 }

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.host.Threshold;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -67,6 +68,11 @@ final class HeadFinder {
         long wallNs = self.host().wallNs();
         boolean isQuiet = !filing && self.host().monotonicNs() - filedAtNs > Timer.LINK_WAIT.ns();
         return isQuiet ? wallNs : Math.min(wallNs, latestStampNs);
+    }
+
+    /** Whether so many entries are still unseen that their links would take away many of the heads that it knows. */
+    boolean isFarBehind() {
+        return !isFinal && lanes.behind() > self.host().workers() * self.host().threshold(Threshold.UNSEEN_LINKS);
     }
 
     /** Hands over the table, once it is final, so that its memory is freed when the links have been followed. */

@@ -32,6 +32,9 @@ final class HeadStart {
     /** How far into its lane each chunk has been shared. */
     private final Map<ChunkId, Integer> sharedUntil = new HashMap<>();
 
+    /** An order takes a hash for each validator, and this looks at every lane many times a second. */
+    private final Map<ChunkId, List<Integer>> orders = new HashMap<>();
+
     HeadStart(Parts parts, FirmLanes lanes, long closeNs) {
         this.closeNs = closeNs;
         this.parts = parts;
@@ -47,7 +50,7 @@ final class HeadStart {
             int from = unshared(id);
             if (from < parts.heads().length(id.lane().orElseThrow())
                     && Run.holding(firm, from).batch().stampNs() < oldNs
-                    && expectsToBeAsked(parts.turns().order(id))) {
+                    && expectsToBeAsked(id)) {
                 parts.jobs().addOptional(new Task(id), () -> extend(id));
             }
         }
@@ -57,7 +60,7 @@ final class HeadStart {
     /** Until the cut. */
     void afterTheClose() {
         for (ChunkId id : parts.chunks().unfinished()) {
-            if (expectsToBeAsked(parts.turns().order(id))) {
+            if (expectsToBeAsked(id)) {
                 parts.jobs().add(Step.SHARE, parts.self().validator(), new Task(id), () -> extend(id));
             } else {
                 parts.jobs().addOptional(new Task(id), () -> extend(id));
@@ -114,6 +117,10 @@ final class HeadStart {
 
     private int unshared(ChunkId id) {
         return sharedUntil.getOrDefault(id, id.start());
+    }
+
+    private boolean expectsToBeAsked(ChunkId id) {
+        return expectsToBeAsked(orders.computeIfAbsent(id, parts.turns()::order));
     }
 
     private boolean expectsToBeAsked(List<Integer> order) {

@@ -63,7 +63,7 @@ public final class Opening {
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
     private record Conditions(
-            boolean enoughBlinds, boolean quorate, Form form, boolean active, boolean hurried, boolean mayRelease) {}
+            boolean enoughBlinds, boolean quorate, Form form, boolean active, boolean hurried, boolean awaitsLinks, boolean mayRelease) {}
 
     private final Self self;
     private final Auction auction;
@@ -83,6 +83,7 @@ public final class Opening {
     private final Set<Step> reached = EnumSet.noneOf(Step.class);
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
+    private long advancedNs;
     private boolean finished;
     private boolean ticking;
     private boolean dozing;
@@ -171,7 +172,11 @@ public final class Opening {
         }
         parts.turns().refresh();
         boolean yields = parts.turns().closing();
-        parts.jobs().limit(yields ? spareWorkers() : Integer.MAX_VALUE);
+        // A share of a bid whose link is about to be seen would be wasted, and would delay the seeing.
+        boolean awaitsLinks = parts.turns().closed() && parts.finder().isFarBehind();
+        int mostJobs = yields || awaitsLinks ? spareWorkers() : Integer.MAX_VALUE;
+        parts.jobs().limit(mostJobs);
+        advancedNs = parts.nowNs();
         parts.finder().advance();
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
@@ -186,6 +191,7 @@ public final class Opening {
                 parts.blinds().form(),
                 self.active(),
                 parts.turns().hurried(),
+                awaitsLinks,
                 parts.gate().mayRelease());
         if (!now.equals(conditions)) {
             conditions = now;
@@ -196,10 +202,12 @@ public final class Opening {
             reviewInbox();
         }
         combinations.fetchOverdue();
-        opener.advance();
-        if (yields) {
+        if (mostJobs > 0 || !awaitsLinks) {
+            opener.advance();
+        }
+        if (yields && mostJobs > 0) {
             headStart.whileClosing();
-        } else if (parts.turns().closed() && !parts.turns().hurried()) {
+        } else if (parts.turns().closed() && !parts.turns().hurried() && !awaitsLinks) {
             headStart.afterTheClose();
         }
         releaser.advance();
@@ -405,7 +413,9 @@ public final class Opening {
 
     private boolean tick() {
         if (isWaiting()) {
-            advance();
+            if (parts.nowNs() - advancedNs >= Timer.OPENING_ROUND.ns() / 2) {
+                advance();
+            }
             unblinder.takeOver();
             witnesses.tick();
             opener.tick();

@@ -54,7 +54,7 @@ public final class Scale {
         return switch (threshold) {
             case BELIEVER_JOB -> 2;
             case WORTH_VOUCHING, WORTH_HASHING_AHEAD, HEADERS_IN_A_RUN -> 4;
-            case CHECK_JOB, FULL_BATCH, WAITING, DEFERRED_HEADS -> 8;
+            case CHECK_JOB, FULL_BATCH, WAITING, DEFERRED_HEADS, UNSEEN_LINKS -> 8;
             case FAR_BEHIND, CHECKER_JOB, CERTIFICATES_IN_A_MESSAGE, ENTRIES_ON_HEAP -> 24;
             case SLICE -> 6;
             case WAVES_END_MS, LONGEST_FLIGHT_MS -> 500;
