@@ -104,8 +104,9 @@ final class Clerk {
             List<Optional<Own>> ledgerSays = new ArrayList<>(askers.size());
             askers.forEach(asker -> ledgerSays.add(
                     asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, auctions, key))));
+            Set<Digest> needed = ledgerSays.stream().anyMatch(Optional::isPresent) ? now.keySet() : Set.of();
             waiting.add(new Task<>(
-                    now.keySet(), () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));
+                    needed, () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));
             advance();
         }
     }
@@ -128,7 +129,9 @@ final class Clerk {
         waiting.removeIf(task -> !auctions.containsAll(task.auctions()));
 
         List<Runnable> news = new ArrayList<>();
-        boolean caughtUp = gather(due, news);
+        // One who waits for a result shows no key, and must not have the whole day chained during the opening.
+        boolean needsNone = !waiting.isEmpty() && waiting.stream().allMatch(task -> task.auctions().isEmpty());
+        boolean caughtUp = needsNone || gather(due, news);
         List<Task<?>> tasks = caughtUp ? waiting : List.of();
         if (news.isEmpty() && tasks.isEmpty()) {
             return;
