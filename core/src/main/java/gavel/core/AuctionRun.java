@@ -1,5 +1,7 @@
 package gavel.core;
 
+import gavel.core.message.Message;
+import gavel.core.host.ShardTree;
 import gavel.core.bidding.Lanes;
 import gavel.core.close.Closing;
 import gavel.core.close.Exclusions;
@@ -72,6 +74,8 @@ final class AuctionRun {
         this.tallying = newTallying();
         this.unsettledAtNs = self.host().monotonicNs();
         self.repeat(Timer.AUCTION_ROUND.duration(), this::tick);
+        // The echo opens the bulk link, whose handshake would otherwise hold up the tally.
+        ShardTree.parent(self).ifPresent(parent -> self.send(parent, new Message.Ping(0)));
     }
 
     Auction auction() {

@@ -116,7 +116,8 @@ public final class Node implements AutoCloseable {
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.announce(() -> validator.moves().inShard(self.shard()));
             server.giveWayTo(monitor::takenBytes);
-            core.thrift().exceptWhile(() -> monitor.closesWithin(Thrift.ENDS_BEFORE_A_CLOSE));
+            // On one core, a packet of its own delays every receipt more than the wait for a tick delays one message.
+            core.thrift().exceptWhile(() -> workers.count() > 1 && monitor.closesWithin(Thrift.ENDS_BEFORE_A_CLOSE));
             CoresForReads forReads = new CoresForReads(workers, monitor::work);
             server.budget().follow(forReads, forReads.leastBeforeBids());
             this.api = new Api(validator, core::arrive, server.budget(), metrics.bids(), requests);

@@ -1,5 +1,6 @@
 package gavel.node.peer;
 
+import java.lang.ref.WeakReference;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.node.net.Site;
@@ -44,6 +45,10 @@ public final class Network<M> implements AutoCloseable {
         void accept(Peer from, Address at, M message);
     }
 
+    private static final int LARGE_BYTES = 64 << 10;
+
+    private record Encoded<M>(M message, byte[] frame) {}
+
     private record Source(int validator, boolean bulk) {}
 
     /** A message that the receiver has been given, and how many have it in hand. */
@@ -76,6 +81,7 @@ public final class Network<M> implements AutoCloseable {
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Source, Inbox> inboxes = new ConcurrentHashMap<>();
     private final Queue<Link> unflushed = new ConcurrentLinkedQueue<>();
+    private volatile WeakReference<Encoded<M>> lastLarge = new WeakReference<>(null);
     private @Nullable Handling handling;
 
     /** The receiver runs on {@code receiverThread}, which the peers get in turns. */
@@ -144,7 +150,7 @@ public final class Network<M> implements AutoCloseable {
                 receiverThread.execute(() -> receiver.accept(peer, address, message));
                 continue;
             }
-            frame = frame == null ? Wire.encode(type, message) : frame;
+            frame = frame == null ? encode(message, bulk) : frame;
             if (frame.length > Message.MAX_BYTES) {
                 // No peer would take it, and it is no reason to stop voting.
                 site.log(Network.class).error("A message of {} bytes for {} is too long to send.", frame.length, peer);
@@ -218,6 +224,19 @@ public final class Network<M> implements AutoCloseable {
         if (link != null) {
             link.thread().execute(link::forget);
         }
+    }
+
+    /** A result goes to each shard that asks for it, and has a record to encode for every lot. */
+    private byte[] encode(M message, boolean bulk) {
+        Encoded<M> last = lastLarge.get();
+        if (bulk && last != null && last.message().equals(message)) {
+            return last.frame;
+        }
+        byte[] frame = Wire.encode(type, message);
+        if (bulk && frame.length > LARGE_BYTES) {
+            lastLarge = new WeakReference<>(new Encoded<>(message, frame));
+        }
+        return frame;
     }
 
     private Link link(Route route) {
