@@ -1,7 +1,5 @@
 package gavel.core;
 
-import gavel.core.message.Message;
-import gavel.core.host.ShardTree;
 import gavel.core.bidding.Lanes;
 import gavel.core.close.Closing;
 import gavel.core.close.Exclusions;
@@ -9,12 +7,14 @@ import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.DeferredStep;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.ShardTree;
 import gavel.core.host.Timer;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Memory;
+import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;

@@ -154,7 +154,8 @@ public final class Lanes {
 
         Bookkeeper bookkeeper = new Bookkeeper(self, lock, table, index, counter, allotment, walker);
         this.vouchers = new Vouchers(self, replica);
-        this.checker = new Checker(self, replica, table, vouchers, listing.closeNs(), () -> ended, bookkeeper::file, onFirm);
+        this.checker =
+                new Checker(self, replica, table, vouchers, listing.closeNs(), () -> ended, bookkeeper::file, onFirm);
         this.lateIndex = new LateIndex(self, replica, open);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
         this.ticks = new Ticks(

@@ -1,12 +1,11 @@
 package gavel.core.lane;
 
-import gavel.core.host.Timer;
-import java.util.function.BiPredicate;
 import gavel.core.host.HeapSpace;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.CheckedBatch;
@@ -26,6 +25,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -148,8 +148,8 @@ public final class Checker implements FirmLanes {
         boolean isLate = awaited.getAsBoolean();
         boolean isPressed = !isLate && isPressed();
         while (jobs < (isLate ? self.host().workers() : jobsBesideReceipts(isPressed))) {
-            Load load = take((lane, number) ->
-                    isLate || isPressed ? vouchers.isChecker(lane) : !vouchers.await(lane, number));
+            Load load = take(
+                    (lane, number) -> isLate || isPressed ? vouchers.isChecker(lane) : !vouchers.await(lane, number));
             if (load.isEmpty() && isLate) {
                 // Results wait, so no worker waits for the peers' word.
                 load = take((_, _) -> true);
@@ -242,9 +242,7 @@ public final class Checker implements FirmLanes {
 
     private Optional<StampedBatch> nextReady(LaneId lane, BiPredicate<LaneId, Integer> isDue) {
         int number = of(lane).started + 1;
-        return replica.lane(lane)
-                .firm(number)
-                .filter(_ -> vouchers.cover(lane, number) || isDue.test(lane, number));
+        return replica.lane(lane).firm(number).filter(_ -> vouchers.cover(lane, number) || isDue.test(lane, number));
     }
 
     /** This boot's own lane has only entries that it checked on arrival. */

@@ -61,7 +61,8 @@ final class Deferral {
      */
     List<ChunkState> takeDue(boolean closed, HeadFinder finder) {
         long seenNs = finder.seenUntilNs();
-        boolean all = finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2 && !finder.isFarBehind());
+        boolean all =
+                finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2 && !finder.isFarBehind());
         List<ChunkState> due = new ArrayList<>();
         while (!waiting.isEmpty() && (all || isDue(waiting.first().source.stampNs(), seenNs))) {
             due.add(waiting.removeFirst());

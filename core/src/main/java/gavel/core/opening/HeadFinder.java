@@ -1,8 +1,8 @@
 package gavel.core.opening;
 
-import gavel.core.host.Threshold;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.protocol.lane.CheckedBatch;

@@ -63,7 +63,13 @@ public final class Opening {
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
     private record Conditions(
-            boolean enoughBlinds, boolean quorate, Form form, boolean active, boolean hurried, boolean awaitsLinks, boolean mayRelease) {}
+            boolean enoughBlinds,
+            boolean quorate,
+            Form form,
+            boolean active,
+            boolean hurried,
+            boolean awaitsLinks,
+            boolean mayRelease) {}
 
     private final Self self;
     private final Auction auction;

@@ -105,8 +105,8 @@ final class Clerk {
             askers.forEach(asker -> ledgerSays.add(
                     asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, auctions, key))));
             Set<Digest> needed = ledgerSays.stream().anyMatch(Optional::isPresent) ? now.keySet() : Set.of();
-            waiting.add(new Task<>(
-                    needed, () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));
+            waiting.add(
+                    new Task<>(needed, () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));
             advance();
         }
     }
@@ -130,7 +130,8 @@ final class Clerk {
 
         List<Runnable> news = new ArrayList<>();
         // One who waits for a result shows no key, and must not have the whole day chained during the opening.
-        boolean needsNone = !waiting.isEmpty() && waiting.stream().allMatch(task -> task.auctions().isEmpty());
+        boolean needsNone = !waiting.isEmpty()
+                && waiting.stream().allMatch(task -> task.auctions().isEmpty());
         boolean caughtUp = needsNone || gather(due, news);
         List<Task<?>> tasks = caughtUp ? waiting : List.of();
         if (news.isEmpty() && tasks.isEmpty()) {

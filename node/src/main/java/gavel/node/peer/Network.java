@@ -1,6 +1,5 @@
 package gavel.node.peer;
 
-import java.lang.ref.WeakReference;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.node.net.Site;
@@ -9,6 +8,7 @@ import gavel.protocol.Address;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -168,6 +168,7 @@ public final class WarmUp implements AutoCloseable {
                 }
                 market.holdFull("further-" + round, round % 2 == 0 ? MarketRules.DEFAULT : BOOKS);
             }
+            PracticeClose.repeat(cluster.cluster(), cluster.exchange(), this::giveWay);
             return market.acknowledged();
         }
     }
