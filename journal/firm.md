@@ -47,3 +47,8 @@ An entry is synced before anything of it is sent, and its result is appended wit
 
 ## Times
 
+[The manual](../docs/firm.md#speed) has the table. The machine's load was 40 to 100 on 32 cores, and later cases had a warmer desk, so it shows only that neither the log nor a border costs more than that noise. There is no run on a quiet machine.
+
+With 10,000 rows the script failed in its last books, after at least 270,000 rows on validators with heaps of 2 GB. The error was not kept, and lack of room is only a guess. Those books and the log were then timed by themselves, and all were confirmed.
+
+Not measured: a hundred books for one border with no whole one between them. Every folder keeps all their rows in memory and reads them at its start, since only a sweep lets it skip any.
