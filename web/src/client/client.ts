@@ -9,11 +9,12 @@ import { commitOf, type Entry, headerOf, NO_MARK } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
 import { ownLines } from "./own-lines.ts";
 import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
-import { auctionIn, type Extract, holdingIn, newQuestion } from "./roll.ts";
+import { auctionIn, countIn, type Extract, holdingIn, newQuestion } from "./roll.ts";
 import { Rota } from "./rota.ts";
 import { dateChecks, type Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, sift, unite } from "./search.ts";
 import type { SealedSet } from "./sets.ts";
+import { isSigned } from "./signing.ts";
 import { type Receipts, readRecent, type Source, withRanks } from "./skipping.ts";
 import type { OwnLine } from "./states.ts";
 import { knownListing } from "./terms.ts";
@@ -31,6 +32,9 @@ const RESULT_IS_LATE_MS = 12_000;
 const REQUEST_ENTRIES = 256;
 /** One page of an account's entries. With more, it is worth looking for books to skip. */
 const FEW_ENTRIES = 4_096;
+
+/** Up to so many, one copy of all costs less than a quorum's copies of the last book. */
+const EXTRACT_ENTRIES = 16_384;
 
 const samplesOf = ({ certificate }: Extract) =>
   certificate.cohorts.flatMap(({ signers }) => signers.map(({ timeNs }) => sampleOf(timeNs)));
@@ -52,6 +56,7 @@ export class Client {
     private readonly cluster: Cluster,
     connect: (member: Member) => Transport,
   ) {
+    cluster.isSigned = isSigned;
     this.downloads = new Downloads(cluster.overlap);
     this.validators = cluster.members.map(
       (member) => new Validator(cluster, connect(member), undefined, this.downloads),
@@ -79,7 +84,7 @@ export class Client {
   }
 
   /** From one validator, unless that is slow or false. There is none if none comes soon. */
-  private async extract(sealer?: Sealer): Promise<Extract | undefined> {
+  private async extract(sealer?: Sealer, most = FEW_ENTRIES): Promise<Extract | undefined> {
     let timer: ReturnType<typeof setTimeout> | undefined;
     let isWanted = true;
     const late = new Promise<undefined>((resolve) => {
@@ -88,7 +93,7 @@ export class Client {
     const asked = this.first(async (validator) => {
       const number = this.validators.indexOf(validator) + 1;
       return isWanted
-        ? validator.extract(sealer?.shard ?? 0, sealer?.rollQuestion(number, FEW_ENTRIES) ?? newQuestion())
+        ? validator.extract(sealer?.shard ?? 0, sealer?.rollQuestion(number, most) ?? newQuestion())
         : undefined;
     });
     return Promise.race([asked.catch(() => undefined), late]).finally(() => {
@@ -175,12 +180,16 @@ export class Client {
       entries: async (since) => unite(this.cluster, await holdings(since, Number.POSITIVE_INFINITY)),
       few: async () => {
         const extract = await this.time.readFrom(() => this.extract(sealer), samplesOf);
-        const holding = extract && holdingIn(extract, sealer.auction);
-        if (holding) {
-          return sift(sealer, holding);
+        const count = extract ? countIn(extract, sealer.auction) : 0;
+        const isWorthAnother = count > FEW_ENTRIES && count <= EXTRACT_ENTRIES;
+        const whole = isWorthAnother ? await this.extract(sealer, EXTRACT_ENTRIES) : extract;
+        const holding = whole && holdingIn(whole, sealer.auction);
+        const sifted = holding && sift(sealer, holding);
+        if (sifted) {
+          return sifted;
         }
-        const some = await holdings(0, FEW_ENTRIES);
-        return some.some(({ more }) => more) ? undefined : unite(this.cluster, some);
+        const some = count > FEW_ENTRIES ? undefined : await holdings(0, FEW_ENTRIES);
+        return !some || some.some(({ more }) => more) ? undefined : unite(this.cluster, some);
       },
       receipts: (entries) => this.receipts(entries),
     };

@@ -43,7 +43,12 @@ export function fingerprint({ roster, key }: Pick<ClusterFile, "roster" | "key">
 }
 
 /** The cluster file: all that anyone needs to verify anything that the cluster says. */
+export type IsSigned = (signature: Uint8Array, signed: Uint8Array, key: Uint8Array) => boolean;
+
 export class Cluster {
+  /** A `Client` puts in one that is quicker, and that pages do without. */
+  isSigned: IsSigned = (signature, signed, key) => ed25519.verify(signature, signed, key, { zip215: true });
+
   readonly id: Hex;
   readonly name: string;
   readonly members: Member[];
@@ -96,7 +101,7 @@ export class Cluster {
         return (
           identity !== undefined &&
           votes.every((other) => bootOf(other.boots, validator) <= bootOf(boots, validator)) &&
-          ed25519.verify(hexToBytes(signature), hexToBytes(signed), hexToBytes(identity), { zip215: true })
+          this.isSigned(hexToBytes(signature), hexToBytes(signed), hexToBytes(identity))
         );
       })
     );

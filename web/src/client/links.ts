@@ -21,7 +21,7 @@ const awaitingReceipts = new WeakMap<Entry, { auction: Hex; leaf: Hex; key: Hex;
 
 export function masked(bytes: Uint8Array, mask: Hex): Uint8Array {
   const pad = hexToBytes(mask);
-  return Uint8Array.from(bytes, (byte, at) => byte ^ (pad[at] ?? 0));
+  return new Uint8Array(bytes).map((byte, at) => byte ^ (pad[at] ?? 0));
 }
 
 const linkTo = (target: Target, key: Hex) =>
@@ -32,11 +32,9 @@ export class Chain {
   #last: Hex | undefined;
 
   next(key: Hex): Uint8Array {
-    return this.#last ? linkTo({ position: NO_POSITION, key: this.#last }, key) : NO_LINK;
-  }
-
-  expect(_: Entry, key: Hex): void {
+    const link = this.#last ? linkTo({ position: NO_POSITION, key: this.#last }, key) : NO_LINK;
     this.#last = key;
+    return link;
   }
 }
 

@@ -23,7 +23,7 @@ export function ownLines(
   for (const entry of entries) {
     sealer.see(entry);
   }
-  const keys = new Map(entries.map((entry) => [entry, sealer.keyOf(entry)]));
+  const keys = sealer.keysOf(entries);
   const opened = (entry: Entry, proof = entry): OwnEntry => {
     const { amountCents, megawatts } = contentOf(entry, keys.get(entry)) ?? {};
     return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: receipts.get(proof)?.rank };

@@ -72,6 +72,12 @@ export function holdingIn({ own, news }: Extract, auction: Hex) {
     : undefined;
 }
 
+/** How many entries name the account's keys in an auction, whether or not the extract has them. */
+export function countIn({ own }: Extract, auction: Hex): number {
+  const holding = own?.holdings.find(({ cursor }) => cursor.auction === auction);
+  return holding ? countOf(holding.cursor) : 0;
+}
+
 /** The auction with this id, or else the latest with this name, if it is among the recent ones. */
 export const auctionIn = ({ schedule }: Extract, nameOrId: string) =>
   schedule.auctions.findLast(({ id, name }) => (nameOrId.length === id.length ? id : name) === nameOrId);

@@ -21,7 +21,7 @@ import {
   stage,
   U_AT,
 } from "./entry.ts";
-import { Envelopes, scalar } from "./envelope.ts";
+import { Envelopes, type Pair, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";
 import { Chain, Links, masked } from "./links.ts";
@@ -76,6 +76,12 @@ export interface Draft extends Row {
 
 /** `former` has the marks that its reference had in cancelled listings, which the copies of their bids keep. */
 type Named = At & { mark: Hex; former: Hex[] };
+
+interface Unsigned {
+  front: Uint8Array;
+  slot: Hex;
+  proofAndLink: Uint8Array;
+}
 
 /** The secret in an account's key file. */
 export function readSeed(json: string): Uint8Array {
@@ -146,7 +152,7 @@ export class Sealer {
     this.checkReferences([value], [value]);
     const header = this.header({ ...value, withdrawal: false, depositCents }, plaintext, random);
     const writeOnly = draft.writeOnly ?? (line === undefined && !replaces && !reference);
-    return this.seal(header, plaintext, writeOnly, random);
+    return this.seal([{ header, plaintext }], writeOnly, random)[0] as Entry;
   }
 
   /** Withdraws a line, given its place or any of its entries. That also overrides earlier bids which have yet to arrive. */
@@ -245,12 +251,14 @@ export class Sealer {
     const salted = values.map((value) => ({ ...value, header: this.header(value, value.message, random, revision) }));
     const tag = this.tag(salted.map(({ header }) => header));
     const chain = new Chain();
-    const members = salted.map(({ header, withdrawal, message }, index) => {
-      stage(header, index, tag);
-      return withdrawal ? this.signEmpty(header) : this.seal(header, message, false, random, chain);
-    });
+    salted.forEach(({ header }, index) => void stage(header, index, tag));
+    const unsealed = salted.slice(0, bids.length).map(({ header, message }) => ({ header, plaintext: message }));
+    const members = [
+      ...this.seal(unsealed, false, random, chain),
+      ...this.sign(salted.slice(bids.length).map(({ header }) => this.empty(header))),
+    ];
     const header = commitHeader(this.key, revision, tag, members.length, slotsHash(members), sweeps);
-    const commit = this.seal(header, NO_MESSAGE, false, random, chain);
+    const [commit] = this.seal([{ header, plaintext: NO_MESSAGE }], false, random, chain) as [Entry];
     this.see(commit);
     return { members, commit };
   }
@@ -266,15 +274,24 @@ export class Sealer {
   }
 
   /** The key that opens this one entry, if the account's key can work that out. */
-  keyOf({ bytes }: Entry): Hex | undefined {
-    const header = bytes.subarray(0, U_AT);
+  keyOf(entry: Entry): Hex | undefined {
+    return this.keysOf([entry]).get(entry);
+  }
+
+  /** The same for many, which takes far less time. */
+  keysOf(entries: Entry[]): Map<Entry, Hex> {
+    const keys = new Map<Entry, Hex>();
     for (const reader of this.#readers) {
-      const { u, k } = this.envelopes.pair(this.randomness(header, reader));
-      if (equalBytes(u, bytes.subarray(U_AT, BODY_AT))) {
-        return this.bidKey(header, u, k);
+      const left = entries.filter((entry) => !keys.has(entry));
+      const pairs = this.envelopes.pairs(left.map(({ bytes }) => this.randomness(bytes.subarray(0, U_AT), reader)));
+      for (const [at, entry] of left.entries()) {
+        const { u, k } = pairs[at] as Pair;
+        if (equalBytes(u, entry.bytes.subarray(U_AT, BODY_AT))) {
+          keys.set(entry, this.bidKey(entry.bytes.subarray(0, U_AT), u, k));
+        }
       }
     }
-    return undefined;
+    return keys;
   }
 
   /** Makes sure that what it seals next on the entry's line overrides that entry. Returns its header. */
@@ -411,38 +428,64 @@ export class Sealer {
   }
 
   private seal(
-    header: Uint8Array,
-    plaintext: Uint8Array,
+    bids: { header: Uint8Array; plaintext: Uint8Array }[],
     writeOnly: boolean,
     random: Random,
     links: Links | Chain = writeOnly ? this.#links.writeOnly : this.#links.readable,
-  ): Entry {
-    const r = writeOnly
-      ? scalar(hexToBytes(this.secret("write-only-randomness", header, random(64), plaintext)))
-      : this.randomness(header);
-    const { u, k } = this.envelopes.pair(r);
-    const key = this.bidKey(header, u, k);
-    const body = masked(plaintext, hash("body-mask", key, u.subarray(0, 4)));
-    const front = concatBytes(header, u, body);
-    const label = hash("label-bid", slotOf(this.auction, this.shard, front));
-    const proof = this.envelopes.prove(label, u, body, r, scalar(random(64)));
-    const entry = this.sign(front, concatBytes(proof, links.next(key)));
-    links.expect(entry, key);
-    return entry;
+  ): Entry[] {
+    const rs = bids.map(({ header, plaintext }) =>
+      writeOnly
+        ? scalar(hexToBytes(this.secret("write-only-randomness", header, random(64), plaintext)))
+        : this.randomness(header),
+    );
+    const pairs = this.envelopes.pairs(rs);
+    const sealed = bids.map(({ header, plaintext }, at) => {
+      const { u, k } = pairs[at] as Pair;
+      const key = this.bidKey(header, u, k);
+      const body = masked(plaintext, hash("body-mask", key, u.subarray(0, 4)));
+      const front = concatBytes(header, u, body);
+      const slot = slotOf(this.auction, this.shard, front);
+      const label = hash("label-bid", slot);
+      return { key, front, slot, label, u, body, r: rs[at] as Uint8Array, random: scalar(random(64)) };
+    });
+    const proofs = this.envelopes.prove(sealed);
+    const entries = this.sign(
+      sealed.map(({ key, front, slot }, at) => ({
+        front,
+        slot,
+        proofAndLink: concatBytes(proofs[at] as Uint8Array, links.next(key)),
+      })),
+    );
+    if (links instanceof Links) {
+      sealed.forEach(({ key }, at) => void links.expect(entries[at] as Entry, key));
+    }
+    return entries;
   }
 
   private signEmpty(header: Uint8Array): Entry {
-    return this.sign(concatBytes(header, new Uint8Array(PROOF_AT - U_AT)), new Uint8Array(SIGNATURE_AT - PROOF_AT));
+    return this.sign([this.empty(header)])[0] as Entry;
   }
 
-  private sign(front: Uint8Array, proofAndLink: Uint8Array): Entry {
-    const { auction, shard } = this;
-    const slot = slotOf(auction, shard, front);
+  private empty(header: Uint8Array): Unsigned {
+    const front = concatBytes(header, new Uint8Array(PROOF_AT - U_AT));
+    return {
+      front,
+      slot: slotOf(this.auction, this.shard, front),
+      proofAndLink: new Uint8Array(SIGNATURE_AT - PROOF_AT),
+    };
+  }
+
+  private sign(unsigned: Unsigned[]): Entry[] {
+    const signatures = this.#signer.signAll(unsigned.map(({ slot, proofAndLink }) => signedPart(slot, proofAndLink)));
+    return unsigned.map((each, at) => this.entryOf(each, signatures[at] as Uint8Array));
+  }
+
+  private entryOf({ front, slot, proofAndLink }: Unsigned, signature: Uint8Array): Entry {
     const entry = {
-      auction,
-      shard,
+      auction: this.auction,
+      shard: this.shard,
       slot,
-      bytes: concatBytes(front, proofAndLink, this.#signer.sign(signedPart(slot, proofAndLink))),
+      bytes: concatBytes(front, proofAndLink, signature),
     };
     untaken.add(entry);
     const unchecked = this.clock?.unchecked?.();

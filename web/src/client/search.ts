@@ -6,7 +6,7 @@ import { check, type Hex } from "./codec.ts";
 import { ENTRY_BYTES, type Entry, headerOf, isCurrentLayout, slotOf } from "./entry.ts";
 import type { OwnEntries } from "./records.ts";
 import type { Sealer } from "./sealer.ts";
-import { isWellSigned } from "./signing.ts";
+import { wellSigned } from "./signing.ts";
 import { Busy, Rejected, type Validator } from "./validator.ts";
 
 /** The least wait before the rest are asked too, or a busy one again. That one's wait doubles each time. */
@@ -15,6 +15,8 @@ const LONGEST_PAUSE_MS = 1_000;
 const BUSY_TRIES = 12;
 /** After so long the rest are asked in any case. */
 const ALL_AFTER_MS = 4_000;
+/** With more in an extract it is quicker to ask a quorum, whose honest validators leave them out. */
+const MOST_FORGERIES = 256;
 const ALL_GROUPS = new Uint8Array(32).fill(0xff);
 const PREFIX_DIGITS = 16;
 /** The most that a question may list, and the pages that so many take if each entry has a batch to itself. */
@@ -97,15 +99,19 @@ function split({ auction, shard }: Sealer, all: Uint8Array): Entry[] {
   });
 }
 
-/** Those of an extract's entries that can count, each once. A liar's lane may hold forgeries, and so may an extract. */
-export function sift(sealer: Sealer, { keys, entries }: Pick<OwnEntries, "keys" | "entries">): Entry[] {
+/** Those of an extract's entries that can count, each once. A liar's lane may hold forgeries, and so may an extract. There are none if those are many. */
+export function sift(sealer: Sealer, { keys, entries }: Pick<OwnEntries, "keys" | "entries">): Entry[] | undefined {
   const found = new Map<Hex, Entry>();
-  for (const entry of keys.suspended ? [] : split(sealer, entries)) {
-    if (!found.has(entry.slot) && headerOf(entry).key === keys.key && isWellSigned(entry)) {
-      found.set(entry.slot, entry);
-    }
+  const own = keys.suspended ? [] : split(sealer, entries).filter((entry) => headerOf(entry).key === keys.key);
+  const good = wellSigned(own, MOST_FORGERIES);
+  addNew(found, good ?? []);
+  return good && [...found.values()];
+}
+
+function addNew(found: Map<Hex, Entry>, entries: Entry[]): void {
+  for (const entry of entries) {
+    found.set(entry.slot, found.get(entry.slot) ?? entry);
   }
-  return [...found.values()];
 }
 
 /**
@@ -158,12 +164,13 @@ export function unite(cluster: Cluster, holdings: Holding[]): Entry[] {
   }
   const found = new Map<Hex, Entry>();
   for (const { entries } of agreed(({ keys }) => keys.suspended) ? [] : holdings) {
-    for (const entry of entries.filter((it) => !found.has(it.slot) && headerOf(it).key === taken)) {
-      if (!isWellSigned(entry)) {
-        // Only a liar shows a forgery, and the rest of its word is not worth checking.
-        break;
-      }
-      found.set(entry.slot, entry);
+    const news = entries.filter((it) => !found.has(it.slot) && headerOf(it).key === taken);
+    // The runs double. Only a liar shows a forgery, and the rest of its word is not worth checking.
+    for (let from = 0, isHonest = true; isHonest && from < news.length; from = 2 * from + 1) {
+      const run = news.slice(from, 2 * from + 1);
+      const good = wellSigned(run) ?? [];
+      addNew(found, good);
+      isHonest = good.length === run.length;
     }
   }
   return [...found.values()];
