@@ -22,12 +22,12 @@ public final class NothingSent extends IllegalArgumentException {
         this.slips = slips;
     }
 
-    /** No consent allows these. */
     /** Whether the request was right, and stopped only for an instruction that may be later than itself. */
     public boolean isOvertaken() {
         return slips().isEmpty() && mistakes().stream().allMatch(mistake -> mistake.endsWith(OVERTAKEN));
     }
 
+    /** No consent allows these. */
     public List<String> mistakes() {
         return mistakes;
     }
