@@ -4,6 +4,8 @@
 #
 #     benchmarks/starved-day.sh VALIDATORS_CORES LOADS_CORES [OPTIONS OF gavel workload]
 #     benchmarks/starved-day.sh 0-2 3-15 --validators 10 --scale 0.04 --accounts 2400 --seconds 40
+#
+# With COMMANDS=10, small accounts give ten times the usual 2.3% of the rows by cold commands. JVM_FLAG is for the validators.
 set -euo pipefail
 gavel=${GAVEL:-./gavel}
 starved=$1
@@ -18,8 +20,17 @@ traffic() {
 }
 
 "$gavel" workload "$work/day" --real --late 1 "$@" >&2
+awk -F, -v OFS=, -v times="${COMMANDS:-0}" '
+  NR == FNR { rows[$2]++; all++; next }
+  FNR > 1 && times > 0 && $NF != "process" {
+    isCold = rows[$1] <= 120 && cold < times * 0.023 * all
+    cold += isCold * rows[$1]
+    $NF = isCold ? "command" : $NF == "command" ? "program" : $NF
+  }
+  { print }' "$work/day/bids.csv" "$work/day/accounts.csv" >"$work/accounts.csv"
+mv "$work/accounts.csv" "$work/day"
 "$gavel" rehearse prepare "$work/day" "$work/plan" --hosts 127.0.0.1 --own-connections --load-hosts 2 \
-  --jvm-flag=-Xmx1g --jvm-flag=-XX:ActiveProcessorCount=2 >&2
+  --jvm-flag=-Xmx1g --jvm-flag=-XX:ActiveProcessorCount=2 ${JVM_FLAG:+--jvm-flag="$JVM_FLAG"} >&2
 "$gavel" rehearse validators "$work/plan" --host 127.0.0.1 --data "$work/data" --out "$work/reports" >&2 &
 validators=$!
 loads=()

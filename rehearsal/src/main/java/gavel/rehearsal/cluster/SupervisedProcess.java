@@ -116,7 +116,8 @@ final class SupervisedProcess {
                     LIE,
                     IDLE,
                     DRIP,
-                    READ_SHARES -> {}
+                    REDIAL,
+ READ_SHARES -> {}
         }
     }
 

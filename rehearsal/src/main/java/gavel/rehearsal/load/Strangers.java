@@ -140,7 +140,9 @@ public final class Strangers implements AutoCloseable {
                     fill();
                 }
             });
-            if (target.action() == Fault.Action.DRIP) {
+            if (target.action() == Fault.Action.REDIAL) {
+                connection.close();
+            } else if (target.action() == Fault.Action.DRIP) {
                 request(connection, HttpMethod.POST, Urls.entries(auction))
                         .onSuccess(request -> drip(connection, request.setChunked(true)));
             } else if (target.action() == Fault.Action.READ_SHARES) {

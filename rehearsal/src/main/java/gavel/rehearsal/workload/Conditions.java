@@ -66,7 +66,7 @@ public final class Conditions {
             case LIE ->
                 named.forEach(validator ->
                         lies.computeIfAbsent(validator, _ -> new TreeSet<>()).add(fault.value()));
-            case WIPE, SNAPSHOT, ROLLBACK, SLOW, IDLE, DRIP, READ_SHARES -> {}
+            case WIPE, SNAPSHOT, ROLLBACK, SLOW, IDLE, DRIP, REDIAL, READ_SHARES -> {}
         }
     }
 

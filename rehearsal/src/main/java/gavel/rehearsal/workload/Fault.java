@@ -80,11 +80,12 @@ public record Fault(
         LIE,
         IDLE,
         DRIP,
+        REDIAL,
         READ_SHARES;
 
         /** Whether it is done by clients with no account, and so is no fault of the validators that it names. */
         public boolean isByStrangers() {
-            return this == IDLE || this == DRIP || this == READ_SHARES;
+            return this == IDLE || this == DRIP || this == REDIAL || this == READ_SHARES;
         }
     }
 

@@ -47,6 +47,7 @@ public enum Scenario {
     SITTERS,
     SITTERS_WITH_NOTICE,
     SHARE_READERS,
+    STRANGERS,
     KILL_ALL_BEFORE,
     KILL_ALL_AFTER,
     OLD_DISKS,
@@ -120,6 +121,11 @@ public enum Scenario {
             case FORGETFUL_NAT -> s.add(-3_000, Action.FORGET, 0, all, "5000");
             case SITTERS -> s.add(-3_000, LIE, 0, liars, "sit");
             case SITTERS_WITH_NOTICE -> s.add(-3_000, LIE, 0, liars, "sit_with_notice");
+            case STRANGERS ->
+                s.add(opensMs, Action.READ_SHARES, 0, all, "200")
+                        .add(opensMs, Action.REDIAL, 0, all, "64")
+                        .add(10_000, Action.READ_SHARES, 0, all, "0")
+                        .add(10_000, Action.REDIAL, 0, all, "0");
             case SHARE_READERS ->
                 s.add(opensMs, Action.READ_SHARES, 0, all, "200").add(10_000, Action.READ_SHARES, 0, all, "0");
             case KILL_ALL_BEFORE -> s.add(opensMs / 4, KILL, 0, all).add(opensMs / 4 + 500, START, 0, all);
