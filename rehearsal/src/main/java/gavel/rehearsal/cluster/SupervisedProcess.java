@@ -117,7 +117,7 @@ final class SupervisedProcess {
                     IDLE,
                     DRIP,
                     REDIAL,
- READ_SHARES -> {}
+                    READ_SHARES -> {}
         }
     }
 
