@@ -20,6 +20,7 @@ public final class ManualHost extends VirtualHost {
     public final List<Sent> sent = new ArrayList<>();
     public final Map<Busy, Integer> busy = new EnumMap<>(Busy.class);
     public boolean diskStalled;
+    public boolean coresFull;
 
     /** Other jobs never end, as behind a long backlog. */
     public boolean onlyUrgentWork;
@@ -84,6 +85,11 @@ public final class ManualHost extends VirtualHost {
     @Override
     public void after(Duration delay, Runnable action) {
         agenda.after(delay, action);
+    }
+
+    @Override
+    public int spareWorkers() {
+        return coresFull ? 0 : workers();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package gavel.core.lane;
 
+import static gavel.core.bidding.Batches.CLOSE_MS;
+import gavel.core.host.Timer;
 import static gavel.core.bidding.Batches.AUCTION;
 import static gavel.core.bidding.Batches.LANE;
 import static gavel.core.bidding.Batches.after;
@@ -78,6 +80,32 @@ class VouchersTest {
         assertThat(bench.firmStampsMs()).hasSizeBetween(1, 2);
         bench.run(500);
         assertThat(bench.firmStampsMs()).hasSize(4);
+    }
+
+    @Test
+    void onFullCoresItTakesOverNoLaneUntilTheClose() {
+        bench.host.coresFull = true;
+        bench.runUntil(CLOSE_MS - 1_900);
+        append(bid(1));
+        assertThat(checked()).isEmpty();
+        bench.runUntil(CLOSE_MS - 10);
+        assertThat(bench.firmStampsMs()).isEmpty();
+        bench.runUntil(CLOSE_MS + 200);
+        assertThat(bench.firmStampsMs()).hasSize(1);
+    }
+
+    @Test
+    void onFullCoresEvenFilingWaitsForTheLastSlowReceipts() {
+        bench.host.coresFull = true;
+        bench.runUntil(CLOSE_MS - 1_900);
+        bench.self.strain().report(2 * Timer.STRAIN.ns(), 2 * Timer.STRAIN.ns());
+        append(bid(1));
+        vouch(2, 1);
+        vouch(3, 1);
+        assertThat(checked()).isEmpty();
+        bench.self.strain().report(0, 0);
+        bench.run(200);
+        assertThat(bench.firmStampsMs()).hasSize(1);
     }
 
     /** Each batch records the one below, and has its number for a stamp. */

@@ -57,6 +57,19 @@ class LinkedOpeningTest {
     }
 
     @Test
+    void afterTheCloseFullCoresMakeNoShareWhileManyLinksAreUnseen() {
+        all.agenda.runFor(ofMillis(500));
+        all.living().forEach(member -> member.host.fill());
+        all.unchecked = 1_000_000;
+        all.living().forEach(member -> member.host.skewNs = Day.CLOSE.toNanos());
+        all.agenda.runFor(ofSeconds(3));
+        assertThat(ofTheChain(all)).isEmpty();
+        all.unchecked = 0;
+        all.agenda.runFor(ofSeconds(2));
+        assertThat(ofTheChain(all)).isNotEmpty();
+    }
+
+    @Test
     void anEarlyShareCountsForNothingOnceALinkDecidesItsBid() {
         Openings voided = new Openings(new Day(5, 7, 30, Duration.ZERO).withFalseLinkTo(Day.BUSY, 3), 1);
         voided.close();

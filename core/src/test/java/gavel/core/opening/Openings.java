@@ -104,6 +104,9 @@ final class Openings {
 
     double loss;
 
+    /** The certified entries that every validator has yet to check. */
+    int unchecked;
+
     private final Ledger ledger;
     private final Map<Integer, Member> members = new TreeMap<>();
     private final FirmLanes lanes = new FirmLanes() {
@@ -115,6 +118,11 @@ final class Openings {
         @Override
         public List<LaneId> lanes() {
             return List.copyOf(day.lanes.keySet());
+        }
+
+        @Override
+        public int behind() {
+            return unchecked;
         }
 
         // A lane's last batch has no receipt.

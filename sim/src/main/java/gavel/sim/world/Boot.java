@@ -212,6 +212,12 @@ final class Boot implements Host, Store {
         return secrets;
     }
 
+    /** A machine with one core is full for every other half second. */
+    @Override
+    public int spareWorkers() {
+        return workers == 1 && monotonicNs() / 500_000_000 % 2 == 0 ? 0 : workers;
+    }
+
     @Override
     public int threshold(Threshold threshold) {
         return machine.operator.scale().of(threshold);
