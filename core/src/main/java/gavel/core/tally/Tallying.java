@@ -121,7 +121,11 @@ public final class Tallying {
                         Kind.RESULT,
                         roots -> Summary.ofRoots(auction.id(), self.cluster().shards(), roots)
                                 .map(Summary::statement))
-                : new SharedStatement(self, auction.id(), Kind.TALLY);
+                : new SharedStatement(
+                        self,
+                        auction.id(),
+                        Kind.TALLY,
+                        roots -> roots.size() == 1 ? Optional.of(Tally.statement(roots.getFirst())) : Optional.empty());
         this.storage = new SharedStatement(self, auction.id(), Kind.ROWS_STORED);
         this.passes = Clearing.Pass.ofAwards(auction.listing()).stream()
                 .map(pass -> new ClearingPass(self, auction, pass, certified, this::advance))
@@ -283,8 +287,11 @@ public final class Tallying {
             open(() -> {
                 if (self.shard() != 0) {
                     Tally tally = Tally.merge(tallies);
+                    Digest digest = tally.digest();
                     return new Proposal(
-                            tally.statement(), List.of(), certificate -> new CertifiedTally(tally, certificate));
+                            Tally.statement(digest),
+                            List.of(digest),
+                            certificate -> new CertifiedTally(tally, certificate));
                 }
                 Result result = Result.merge(auction, reserveCents, cleared, tallies);
                 Summary summary = result.summary();

@@ -1,8 +1,7 @@
 package gavel.core.lane;
 
-import static gavel.core.bidding.Batches.CLOSE_MS;
-import gavel.core.host.Timer;
 import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.CLOSE_MS;
 import static gavel.core.bidding.Batches.LANE;
 import static gavel.core.bidding.Batches.after;
 import static gavel.core.bidding.Batches.bid;
@@ -14,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Bench;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;

@@ -104,6 +104,22 @@ class TallyingTest {
     }
 
     @Test
+    void aProcessThatIsStillOpeningSecondsItsShardsTally() {
+        Tallies day = new Tallies(2);
+        day.at(4, 1).opened = false;
+        // Its vote must stand in for the third validator's, whose signature is spoiled.
+        day.forge = (from, message) -> from.equals(new Peer(3, 1)) && message instanceof TallyMessage.Signed signed
+                ? new TallyMessage.Signed(
+                        signed.auction(),
+                        signed.kind(),
+                        signed.roots(),
+                        day.at(3, 1).self.vote(Digest.ZERO))
+                : message;
+        day.runMs(500);
+        assertThat(day.at(1, 0).results.published(day.auction.id())).isPresent();
+    }
+
+    @Test
     void aSlotIsInNoOtherShardOnlyOnceEachHasSaidSo() {
         Tallies day = new Tallies(3);
         day.runMs(200);

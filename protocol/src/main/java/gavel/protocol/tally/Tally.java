@@ -20,7 +20,8 @@ import java.util.Optional;
  * @param offers the best bids' encodings, end to end
  */
 public record Tally(Digest auction, List<Root> roots, byte[] lots, byte[] offers) {
-    private static final Domain STATEMENT = new Domain("packed-tally");
+    private static final Domain CONTENT = new Domain("packed-tally");
+    private static final Domain STATEMENT = new Domain("tally-digest");
     private static final int CENTS_AT = Integer.BYTES;
     private static final int END_AT = CENTS_AT + Long.BYTES;
     private static final int LOT_BYTES = END_AT + Integer.BYTES;
@@ -80,8 +81,17 @@ public record Tally(Digest auction, List<Root> roots, byte[] lots, byte[] offers
         return roots.getFirst().revealed();
     }
 
+    public Digest digest() {
+        return CONTENT.hash(this);
+    }
+
     public Digest statement() {
-        return STATEMENT.hash(this);
+        return statement(digest());
+    }
+
+    /** The same from the {@link #digest} alone, for a process that seconds its peers. */
+    public static Digest statement(Digest digest) {
+        return STATEMENT.hash(digest);
     }
 
     int rows(int lot) {
