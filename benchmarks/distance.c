@@ -22,7 +22,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { QUEUES = 4, FLOWS = 1 << 16, STEP_NS = 200000, STEPS = 1 << 13, SOURCE = 12, DESTINATION = 16, PORTS = 20 };
+enum { QUEUES = 4, FLOWS = 1 << 16, STEP_NS = 200000, STEPS = 1 << 13, PROTOCOL = 9, UDP = 17, SOURCE = 12, DESTINATION = 16, PORTS = 20 };
 
 struct packet {
     struct packet *next;
@@ -41,17 +41,17 @@ static double one_way_ms, jitter_ms, loss;
 static atomic_long carried, lost;
 
 // A rehearsal's validators listen from FIRST_PORT up, for peers on the even ports and for clients on the odd ones.
-enum { FIRST_PORT = 7000, LAST_PORT = 9999, WAYS = 3, KINDS = 9 };
+enum { FIRST_PORT = 7000, LAST_PORT = 9999, WAYS = 3, KINDS = 10 };
 static const char *const ways[WAYS] = {"to validators", "to clients", "between peers"};
-static const char *const kinds[KINDS] = {"SYN, FIN or RST", "bare ACK", "to 34 bytes", "to 63", "to 399", "to 699", "to 1,999", "to 9,999", "larger"};
-static const size_t largest[KINDS] = {0, 0, 34, 63, 399, 699, 1999, 9999, SIZE_MAX};
+static const char *const kinds[KINDS] = {"datagram", "SYN, FIN or RST", "bare ACK", "to 34 bytes", "to 63", "to 399", "to 699", "to 1,999", "to 9,999", "larger"};
+static const size_t largest[KINDS] = {0, 0, 0, 34, 63, 399, 699, 1999, 9999, SIZE_MAX};
 static atomic_long census[WAYS][KINDS];
 
 static void classify(const unsigned char *bytes, size_t size) {
     const unsigned char *tcp = bytes + PORTS;
     int from = tcp[0] << 8 | tcp[1], to = tcp[2] << 8 | tcp[3], listener = to >= FIRST_PORT && to <= LAST_PORT ? to : from;
-    int kind = tcp[13] & 7 ? 0 : 1;
-    while (kind && size - PORTS - 4 * (tcp[12] >> 4) > largest[kind]) {
+    int kind = bytes[PROTOCOL] == UDP ? 0 : tcp[13] & 7 ? 1 : 2;
+    while (kind > 1 && size - PORTS - 4 * (tcp[12] >> 4) > largest[kind]) {
         kind++;
     }
     census[listener % 2 == 0 ? 2 : listener == from][kind]++;

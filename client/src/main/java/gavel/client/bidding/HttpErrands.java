@@ -71,7 +71,9 @@ public final class HttpErrands implements Errands {
         String address = withinNs == 0 ? url : url + "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000);
         link.submit(
                 Call.post(keep == 0 ? address : address + "&keep=" + keep, entries)
-                        .answeredIn(mostBytes(entries.length / Entries.SIZE)),
+                        .answeredIn(mostBytes(entries.length / Entries.SIZE))
+                        // One that may be refused has somewhere else to go. A copy that must be taken goes on the stream.
+                        .losable(withinNs > 0),
                 outlook -> notice(outlook, listener),
                 reply -> read(reply, listener),
                 _ -> listener.onFailure(link.isOpen()));
@@ -82,7 +84,8 @@ public final class HttpErrands implements Errands {
         links.to(validator)
                 .submitLazily(
                         Call.post(url + "&standbyFor=" + owner, entries)
-                                .answeredIn(mostBytes(entries.length / Entries.SIZE)),
+                                .answeredIn(mostBytes(entries.length / Entries.SIZE))
+                                .losable(true),
                         outlook -> notice(outlook, listener),
                         reply -> {
                             if (reply.body().length == 0) {

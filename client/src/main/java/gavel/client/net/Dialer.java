@@ -1,5 +1,8 @@
 package gavel.client.net;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.EventLoop;
 import gavel.protocol.Cluster;
 import gavel.protocol.Moves;
 import gavel.protocol.Roster;
@@ -47,6 +50,7 @@ public final class Dialer implements AutoCloseable {
     private final Map<String, String> environment;
     private final EventLoopGroup loops;
     private final SslContext tls;
+    private final Map<EventLoop, DatagramPort> ports = new ConcurrentHashMap<>();
 
     public Dialer(Cluster cluster, int threads) {
         this(cluster, threads, new Addresses(), System.getenv());
@@ -104,6 +108,14 @@ public final class Dialer implements AutoCloseable {
                 second -> {
                     var _ = second.close();
                 });
+    }
+
+    /** The port for datagrams beside a connection, unless that leads through a proxy. */
+    Optional<DatagramPort> portBeside(Channel connection) {
+        return Optional.of(connection)
+                .filter(it -> it.pipeline().get(HttpProxyHandler.class) == null)
+                .map(it -> ports.computeIfAbsent(
+                        it.eventLoop(), loop -> new DatagramPort(loop, NioDatagramChannel::new, new InetSocketAddress(0))));
     }
 
     @Override

@@ -30,7 +30,10 @@ public final class Frames {
 
     public static final int MOVES = 103;
 
-    /** A request for this path is answered at once, with nothing. */
+    /** The id of a ping that goes as a datagram, and of its echo. */
+    public static final int PROBE_ID = 0;
+
+    /** A request for this path is answered at once. Its authorization, if it has one, offers a {@link DatagramKey}. */
     public static final String PING = "";
 
     /** The length of a GET's body. */

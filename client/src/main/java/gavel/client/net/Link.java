@@ -1,5 +1,7 @@
 package gavel.client.net;
 
+import java.net.InetSocketAddress;
+import io.netty.buffer.ByteBufUtil;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
@@ -76,6 +78,7 @@ public final class Link {
 
     private @Nullable Channel channel;
     private @Nullable SilenceWatch silence;
+    private @Nullable SentDatagrams datagrams;
     private @Nullable Throwable ended;
     private Timer watch = Timer.NONE;
     private int lastId;
@@ -148,6 +151,12 @@ public final class Link {
         submit(PING, _ -> {}, _ -> links.ponged(this), _ -> {});
     }
 
+    void onProved() {
+        if (datagrams != null) {
+            datagrams.onKnown();
+        }
+    }
+
     boolean isReceiving() {
         return isReceiving(LONGEST_GAP_NS);
     }
@@ -199,6 +208,9 @@ public final class Link {
                 Watched watched = new Watched();
                 silence = new SilenceWatch(links, links.redials(), watched);
                 opened.pipeline().addFirst(watched).addLast(new ReplyDecoder());
+                datagrams = links.portBeside(opened)
+                        .map(port -> new SentDatagrams(port, (InetSocketAddress) opened.remoteAddress(), this::onDatagram))
+                        .orElse(null);
                 if (waiting > 0) {
                     silence.onAsked(true);
                 }
@@ -268,7 +280,14 @@ public final class Link {
             links.wrote(request.isPing());
             Call call = request.call();
             int bodyBytes = call.body().map(body -> body.length).orElse(Frames.NO_BODY);
-            byte[] head = new Frames.RequestHead(lastId, bodyBytes, call.path(), call.authorization()).bytes();
+            Optional<String> authorization =
+                    request.isPing() && datagrams != null ? datagrams.takeOffer() : call.authorization();
+            byte[] head = new Frames.RequestHead(lastId, bodyBytes, call.path(), authorization).bytes();
+            if (call.mayBeLost()
+                    && datagrams != null
+                    && datagrams.send(lastId, head, call.body().orElseThrow(), waiting)) {
+                continue;
+            }
             ByteBuf frame = open.alloc().ioBuffer(head.length + Math.max(0, bodyBytes));
             frame.writeBytes(head);
             call.body().ifPresent(frame::writeBytes);
@@ -299,17 +318,43 @@ public final class Link {
         } else if (notice) {
             request.onNotice().accept(body);
         } else {
-            unanswered.remove(head.id());
             if (head.status() == Frames.PART && request.call().path().startsWith(Urls.WATCH)) {
                 watches.put(head.id(), request);
             }
-            if (request.isAwaited()) {
-                waiting--;
-            }
+            var _ = finish(head.id());
             // A validator that answers only pings must not keep a request for ever.
             stirred |= request.isAwaited() || waiting == 0;
+            if (request.isPing() && datagrams != null) {
+                datagrams.settle(head.id(), body).stream().map(this::finish).forEach(lost -> links.loop()
+                        .execute(() -> lost.onFailure().accept(new IOException("a datagram was lost"))));
+            }
             writeSoon();
             request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));
+        }
+    }
+
+    private Request finish(int id) {
+        Request request = Objects.requireNonNull(unanswered.remove(id));
+        waiting -= request.isAwaited() ? 1 : 0;
+        if (datagrams != null) {
+            datagrams.onAnswered(id);
+        }
+        return request;
+    }
+
+    /** A pong may have overtaken it, and then its request has failed. */
+    private void onDatagram(ByteBuf frame) {
+        try {
+            Frames.ReplyHead head = Frames.ReplyHead.read(frame, _ -> DatagramKey.MOST_REPLY_BYTES)
+                    .filter(it -> it.bodyBytes() == frame.readableBytes())
+                    .orElseThrow(() -> new ProtocolException("a datagram is not one reply"));
+            if (head.id() == Frames.PROBE_ID) {
+                Objects.requireNonNull(datagrams).onEcho();
+            } else if (unanswered.containsKey(head.id())) {
+                Loop.run(() -> received(head, ByteBufUtil.getBytes(frame)));
+            }
+        } catch (ProtocolException e) {
+            end(e);
         }
     }
 
@@ -359,6 +404,9 @@ public final class Link {
         watch.cancel();
         if (silence != null) {
             silence.stop();
+        }
+        if (datagrams != null) {
+            datagrams.close();
         }
         List<Request> lost =
                 Stream.concat(requests(), watches.values().stream()).toList();

@@ -103,8 +103,14 @@ public final class Links implements Transport {
         if (identity.filter(account::hasKeyOf).isEmpty()) {
             identity = Optional.of(account);
             List.copyOf(links.values()).stream()
-                    .filter(link -> link.isOpen() && link.validator() != except)
-                    .forEach(account::proveOn);
+                    .filter(Link::isOpen)
+                    .forEach(link -> {
+                        if (link.validator() == except) {
+                            link.onProved();
+                        } else {
+                            account.proveOn(link);
+                        }
+                    });
         }
     }
 
@@ -197,6 +203,11 @@ public final class Links implements Transport {
     @Override
     public void hangUp(int validator) {
         Objects.requireNonNull(links.remove(validator)).close();
+    }
+
+    /** A client with one connection gives one instruction, which a probe would only delay. */
+    Optional<DatagramPort> portBeside(Channel connection) {
+        return standing > 1 ? dialer.portBeside(connection) : Optional.empty();
     }
 
     Redials redials() {

@@ -114,6 +114,10 @@ final class Route {
         return heardNs;
     }
 
+    long pingedNs() {
+        return pingedNs;
+    }
+
     boolean isHeardSince(long sinceNs) {
         return isOpen() && heardNs - sinceNs > 0;
     }

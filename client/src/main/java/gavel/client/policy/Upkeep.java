@@ -109,11 +109,13 @@ public final class Upkeep {
         for (Route route : linked) {
             boolean unused = nowNs - route.usedNs() >= UNUSED_NS;
             boolean idle = nowNs - route.heardNs() >= IDLE_NS;
+            // Datagrams do not keep the stream in a NAT's memory.
+            boolean unpinged = nowNs - route.pingedNs() >= IDLE_NS;
             if (route.isPinging() && idle) {
                 routes.hangUp(route, Grade.FAILED);
             } else if (unused && surplus-- > 0) {
                 routes.hangUp(route, Grade.GOOD);
-            } else if (route.isOpen() && !route.isPinging() && ((near && idle) || route.isSilent(nowNs))) {
+            } else if (route.isOpen() && !route.isPinging() && ((near && unpinged) || route.isSilent(nowNs))) {
                 routes.ping(route);
             }
         }

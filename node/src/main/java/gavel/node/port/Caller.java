@@ -136,6 +136,11 @@ public final class Caller {
         return address;
     }
 
+    /** Whether the address is its own, or in the same network of IPv6. For any thread. */
+    boolean isAt(InetAddress other) {
+        return address.equals(network(other));
+    }
+
     Channel channel() {
         return channel;
     }

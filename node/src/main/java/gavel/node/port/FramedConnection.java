@@ -41,6 +41,8 @@ final class FramedConnection extends ByteToMessageDecoder {
     private final Peak peak;
     private final ReplyQueue replies;
     private final Set<Charge> unanswered = new HashSet<>(2);
+    private final TakenDatagrams.Port port;
+    private @Nullable TakenDatagrams datagrams;
     private @Nullable EventLoopGroup knownLoops;
 
     /** The request whose body is arriving. */
@@ -55,7 +57,9 @@ final class FramedConnection extends ByteToMessageDecoder {
             Consumer<Incoming> routes,
             Quota heldBytes,
             EventLoopGroup knownLoops,
-            Supplier<List<Move>> moves) {
+            Supplier<List<Move>> moves,
+            TakenDatagrams.Port port) {
+        this.port = port;
         this.moves = moves;
         this.caller = caller;
         this.routes = routes;
@@ -72,7 +76,12 @@ final class FramedConnection extends ByteToMessageDecoder {
             return;
         }
         if (arriving == null) {
-            Frames.RequestHead.read(in).ifPresent(this::begin);
+            Optional<Frames.RequestHead> head = Frames.RequestHead.read(in);
+            if (head.isPresent()) {
+                takeOffer(head.get());
+                arriving = begin(head.get());
+                bytesToCome = Math.max(0, head.get().bodyBytes());
+            }
         }
         Request request = arriving;
         if (request != null) {
@@ -98,6 +107,9 @@ final class FramedConnection extends ByteToMessageDecoder {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         replies.discard();
+        if (datagrams != null) {
+            datagrams.close();
+        }
         unanswered.forEach(Charge::end);
         unanswered.clear();
         if (arriving != null && arriving.reader != null) {
@@ -105,21 +117,32 @@ final class FramedConnection extends ByteToMessageDecoder {
         }
     }
 
-    private void begin(Frames.RequestHead head) {
+    private void takeOffer(Frames.RequestHead head) throws ProtocolException {
+        if (datagrams == null && head.path().equals(Frames.PING) && head.authorization().isPresent()) {
+            datagrams = new TakenDatagrams(port, caller, head.authorization().get(), (whole, body) -> {
+                Request request = begin(whole);
+                if (request != null) {
+                    request.add(body, true);
+                }
+            });
+        }
+    }
+
+    /** Returns null if it has closed the connection. */
+    private @Nullable Request begin(Frames.RequestHead head) {
         if (unanswered.size() >= Frames.MOST_UNANSWERED) {
             Tls.drop(caller.channel());
-            return;
+            return null;
         }
         Request request = new Request(head);
         unanswered.add(request.charge);
         peak.reach(unanswered.size());
-        arriving = request;
-        bytesToCome = Math.max(0, head.bodyBytes());
         if (head.path().equals(Frames.PING)) {
-            request.reply(NOTHING);
+            request.reply(datagrams == null ? NOTHING : datagrams.settle(head.id()));
         } else {
             routes.accept(request);
         }
+        return request;
     }
 
     /** The news goes with a reply, so it costs no packet, and nothing at all while nothing has moved. */
@@ -213,10 +236,7 @@ final class FramedConnection extends ByteToMessageDecoder {
         @Override
         public void notice(byte[] outlook) {
             if (!answered) {
-                replies.add(
-                        new Frames.ReplyHead(head.id(), outlook.length, Frames.NOTICE, false).bytes(),
-                        outlook,
-                        outlook.length);
+                send(new Frames.ReplyHead(head.id(), outlook.length, Frames.NOTICE, false), outlook, outlook.length);
             }
         }
 
@@ -251,27 +271,32 @@ final class FramedConnection extends ByteToMessageDecoder {
 
         @Override
         public void replyLazily() {
-            if (finish()) {
+            if (!answered) {
+                finish();
                 replies.addLazily(new Frames.ReplyHead(head.id(), 0, 204, false).bytes());
             }
         }
 
-        /** Returns whether it had no answer yet. */
-        private boolean finish() {
-            if (answered) {
-                return false;
-            }
+        private void finish() {
             answered = true;
             unanswered.remove(charge);
             charge.end();
-            return true;
+            if (datagrams != null) {
+                datagrams.onAnswered(head.id());
+            }
         }
 
         private void end(int status, byte[] body, int ownBytes) {
-            if (finish()) {
+            if (!answered) {
                 tellMoves();
-                replies.add(
-                        new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum).bytes(), body, ownBytes);
+                send(new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum), body, ownBytes);
+                finish();
+            }
+        }
+
+        private void send(Frames.ReplyHead reply, byte[] body, int ownBytes) {
+            if (datagrams == null || !datagrams.reply(head.id(), reply.bytes(), body)) {
+                replies.add(reply.bytes(), body, ownBytes);
             }
         }
     }

@@ -1,5 +1,10 @@
 package gavel.node.port;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Objects;
+import java.net.InetSocketAddress;
+import gavel.client.net.DatagramPort;
 import com.sun.management.UnixOperatingSystemMXBean;
 import gavel.client.net.Frames;
 import gavel.node.net.Site;
@@ -101,6 +106,7 @@ public final class HttpsServer implements AutoCloseable {
     /** For framed connections that are no strangers. Each loop carries some tens of thousands of requests a second. */
     private final EventLoopGroup knownLoops;
 
+    private volatile TakenDatagrams.@Nullable Port datagrams;
     private volatile Consumer<Incoming> framedRoutes = _ -> {};
 
     public HttpsServer(Site site) {
@@ -147,6 +153,7 @@ public final class HttpsServer implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
+            listenForDatagrams(new InetSocketAddress(options.getHost(), options.getPort()));
             transport.accept();
         } catch (CompletionException e) {
             throw new IOException(
@@ -197,6 +204,8 @@ public final class HttpsServer implements AutoCloseable {
     public void close() {
         budget.close();
         acceptor.dropAll();
+        Optional.ofNullable(datagrams)
+                .ifPresent(port -> port.socket().bound().channel().close().awaitUninterruptibly(3, TimeUnit.SECONDS));
         vertx.close()
                 .onSuccess(_ -> acceptor.close())
                 .toCompletionStage()
@@ -206,8 +215,20 @@ public final class HttpsServer implements AutoCloseable {
         knownLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
     }
 
+    private void listenForDatagrams(InetSocketAddress address) {
+        DatagramPort socket = new DatagramPort(knownLoops.next(), transport.datagramChannelFactory(), address);
+        datagrams = new TakenDatagrams.Port(socket, site.watcher());
+        if (!socket.bound().awaitUninterruptibly().isSuccess()) {
+            site.log(HttpsServer.class)
+                    .warn(
+                            "UDP port {} cannot be opened, so bids take twice the packets: {}",
+                            address.getPort(),
+                            SocketErrors.describe(socket.bound().cause()));
+        }
+    }
+
     private FramedConnection framed(Caller caller) {
-        return new FramedConnection(caller, framedRoutes, heldBytes, knownLoops, moves);
+        return new FramedConnection(caller, framedRoutes, heldBytes, knownLoops, moves, Objects.requireNonNull(datagrams));
     }
 
     /** Vert.x gets each connection with its TLS already done, and tells the versions of HTTP apart by their first bytes. */

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.linesOf;
 
+import java.util.function.IntFunction;
+import java.net.InetAddress;
+import java.net.DatagramSocket;
+import java.net.DatagramPacket;
+import gavel.client.net.DatagramKey;
 import gavel.client.net.Frames;
 import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
@@ -85,6 +90,50 @@ class FramedConnectionTest {
             socket.getOutputStream().write(body);
             assertThat(read(socket).status()).isEqualTo(Frames.NOTICE);
             assertThat(read(socket)).usingRecursiveComparison().isEqualTo(new Reply(size, 200, body));
+        }
+    }
+
+    @Test
+    void aDatagramIsTakenOnceAndOnlyIfItIsSoundItsSenderKnownAndNoLaterPingHasCome() throws Exception {
+        SSLSocket socket = connect();
+        DatagramKey key = DatagramKey.forClient();
+        socket.getOutputStream()
+                .write(new Frames.RequestHead(1, Frames.NO_BODY, Frames.PING, Optional.of(key.offer())).bytes());
+        assertThat(read(socket).status()).isEqualTo(204);
+        IntFunction<byte[]> request = id -> key.seal(head(id, "/thread", Frames.NO_BODY), new byte[0]);
+        try (DatagramSocket udp = new DatagramSocket(0, InetAddress.getByName("127.0.0.1"));
+                DatagramSocket elsewhere = new DatagramSocket(0, InetAddress.getByName("127.0.0.2"))) {
+            send(udp, request.apply(2));
+            socket.getOutputStream().write(head(3, Frames.PING, Frames.NO_BODY));
+            assertThat(read(socket).status()).isEqualTo(204);
+            assertThat(arrived).as("from a stranger").hasValue(0);
+            var _ = ask(socket, "/prove");
+            socket.getOutputStream().write(head(5, Frames.PING, Frames.NO_BODY));
+            assertThat(read(socket).status()).isEqualTo(204);
+
+            send(udp, request.apply(4));
+            send(elsewhere, request.apply(6));
+            byte[] changed = request.apply(7);
+            changed[changed.length - 1]++;
+            send(udp, changed);
+            send(udp, Arrays.copyOf(request.apply(8), 20));
+            send(udp, new byte[3]);
+            byte[] sound = request.apply(9);
+            send(udp, sound);
+            send(udp, sound);
+            send(udp, request.apply(10));
+
+            for (int id : new int[] {9, 10}) {
+                DatagramPacket reply = new DatagramPacket(new byte[4096], 4096);
+                udp.receive(reply);
+                assertThat(key.open(Arrays.copyOf(reply.getData(), reply.getLength()))
+                                .orElseThrow()
+                                .readInt())
+                        .isEqualTo(id);
+            }
+            assertThat(key.open(request.apply(11))).as("its own, sent back").isEmpty();
+            LocalRoster.await("all are counted", () -> arrived.get() >= 3);
+            assertThat(arrived).hasValue(3);
         }
     }
 
@@ -291,6 +340,11 @@ class FramedConnectionTest {
         socket.setSSLParameters(parameters);
         socket.setTcpNoDelay(true);
         return socket;
+    }
+
+    private void send(DatagramSocket from, byte[] datagram) throws IOException {
+        var to = new InetSocketAddress(site.listenHost(), site.endpoint(site.self()).apiPort());
+        from.send(new DatagramPacket(datagram, datagram.length, to));
     }
 
     private static byte[] head(int id, String path, int bodyBytes) {

@@ -1,5 +1,6 @@
 package gavel.rehearsal.cluster;
 
+import java.util.concurrent.ThreadLocalRandom;
 import gavel.core.host.Peer;
 import gavel.node.net.SocketWatcher;
 import io.netty.channel.Channel;
@@ -34,6 +35,17 @@ final class SocketFaults implements SocketWatcher {
         boolean isClient = channel.localAddress() instanceof InetSocketAddress local && local.getPort() == clientsPort;
         channel.pipeline()
                 .addFirst(new PacketLoss(() -> handicap.lostIn1000() / 1000.0, isClient), new Valve(channel, dialled));
+    }
+
+    /** A datagram shares its connection's fate, but is lost where bytes would be held back. */
+    @Override
+    public boolean passesDatagram(Channel connection) {
+        Valve valve = connection.pipeline().get(Valve.class);
+        if (valve == null || valve.hung || valve.silent) {
+            return false;
+        }
+        valve.usedNs = System.nanoTime();
+        return ThreadLocalRandom.current().nextInt(1000) >= handicap.lostIn1000();
     }
 
     void takeClientsAt(int port) {
