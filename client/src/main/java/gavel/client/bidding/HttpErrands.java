@@ -72,7 +72,8 @@ public final class HttpErrands implements Errands {
         link.submit(
                 Call.post(keep == 0 ? address : address + "&keep=" + keep, entries)
                         .answeredIn(mostBytes(entries.length / Entries.SIZE))
-                        // One that may be refused has somewhere else to go. A copy that must be taken goes on the stream.
+                        // One that may be refused has somewhere else to go. A copy that must be taken goes on the
+                        // stream.
                         .losable(withinNs > 0),
                 outlook -> notice(outlook, listener),
                 reply -> read(reply, listener),

@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  * @param mostReplyBytes a validator that announces a longer reply loses its connection
  * @param mayBeLost whether its caller has a timer and another validator to ask, so that it can go as a datagram
  */
-public record Call(String path, Optional<byte[]> body, Optional<String> authorization, int mostReplyBytes, boolean mayBeLost) {
+public record Call(
+        String path, Optional<byte[]> body, Optional<String> authorization, int mostReplyBytes, boolean mayBeLost) {
     private static final int MOST_REPLY_BYTES = 64 << 20;
     private static final Pattern HOLD = Pattern.compile("[?&]waitMs=(\\d+)");
 

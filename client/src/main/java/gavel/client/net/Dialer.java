@@ -1,8 +1,5 @@
 package gavel.client.net;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.EventLoop;
 import gavel.protocol.Cluster;
 import gavel.protocol.Moves;
 import gavel.protocol.Roster;
@@ -13,9 +10,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.OpenSsl;
@@ -34,6 +33,7 @@ import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -115,7 +115,8 @@ public final class Dialer implements AutoCloseable {
         return Optional.of(connection)
                 .filter(it -> it.pipeline().get(HttpProxyHandler.class) == null)
                 .map(it -> ports.computeIfAbsent(
-                        it.eventLoop(), loop -> new DatagramPort(loop, NioDatagramChannel::new, new InetSocketAddress(0))));
+                        it.eventLoop(),
+                        loop -> new DatagramPort(loop, NioDatagramChannel::new, new InetSocketAddress(0))));
     }
 
     @Override

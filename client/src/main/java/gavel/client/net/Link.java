@@ -1,7 +1,5 @@
 package gavel.client.net;
 
-import java.net.InetSocketAddress;
-import io.netty.buffer.ByteBufUtil;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
@@ -10,11 +8,13 @@ import gavel.protocol.api.Urls;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -209,7 +209,8 @@ public final class Link {
                 silence = new SilenceWatch(links, links.redials(), watched);
                 opened.pipeline().addFirst(watched).addLast(new ReplyDecoder());
                 datagrams = links.portBeside(opened)
-                        .map(port -> new SentDatagrams(port, (InetSocketAddress) opened.remoteAddress(), this::onDatagram))
+                        .map(port ->
+                                new SentDatagrams(port, (InetSocketAddress) opened.remoteAddress(), this::onDatagram))
                         .orElse(null);
                 if (waiting > 0) {
                     silence.onAsked(true);
@@ -325,8 +326,10 @@ public final class Link {
             // A validator that answers only pings must not keep a request for ever.
             stirred |= request.isAwaited() || waiting == 0;
             if (request.isPing() && datagrams != null) {
-                datagrams.settle(head.id(), body).stream().map(this::finish).forEach(lost -> links.loop()
-                        .execute(() -> lost.onFailure().accept(new IOException("a datagram was lost"))));
+                datagrams.settle(head.id(), body).stream()
+                        .map(this::finish)
+                        .forEach(lost -> links.loop()
+                                .execute(() -> lost.onFailure().accept(new IOException("a datagram was lost"))));
             }
             writeSoon();
             request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));

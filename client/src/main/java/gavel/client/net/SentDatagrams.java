@@ -61,10 +61,8 @@ final class SentDatagrams {
 
     /** Returns false if it must go on the stream, where so many requests are {@code awaited}. */
     boolean send(int id, byte[] head, byte[] body, int awaited) {
-        boolean fits = works
-                && body.length <= MOST_BODY_BYTES
-                && awaited <= MOST_AWAITED
-                && unsettled.size() < MOST_UNSETTLED;
+        boolean fits =
+                works && body.length <= MOST_BODY_BYTES && awaited <= MOST_AWAITED && unsettled.size() < MOST_UNSETTLED;
         if (fits) {
             unsettled.add(id);
             port.send(key.seal(head, body), address);
@@ -82,8 +80,8 @@ final class SentDatagrams {
      * @param pong the ids of those that it will answer on the stream
      */
     List<Integer> settle(int pingId, byte[] pong) {
-        List<Integer> lost = new ArrayList<>(
-                unsettled.stream().filter(id -> id < pingId).toList());
+        List<Integer> lost =
+                new ArrayList<>(unsettled.stream().filter(id -> id < pingId).toList());
         unsettled.removeAll(lost);
         for (ByteBuffer ids = ByteBuffer.wrap(pong); ids.remaining() >= Integer.BYTES; ) {
             lost.remove(Integer.valueOf(ids.getInt()));
@@ -100,7 +98,8 @@ final class SentDatagrams {
     private void probe() {
         if (isKnown && !works && probes < MOST_PROBES) {
             probes++;
-            byte[] head = new Frames.RequestHead(Frames.PROBE_ID, Frames.NO_BODY, Frames.PING, Optional.empty()).bytes();
+            byte[] head =
+                    new Frames.RequestHead(Frames.PROBE_ID, Frames.NO_BODY, Frames.PING, Optional.empty()).bytes();
             port.send(key.seal(head, new byte[0]), address);
         }
     }

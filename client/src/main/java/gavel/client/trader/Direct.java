@@ -230,9 +230,13 @@ final class Direct {
     private void judge() {
         List<Runnable> replies = auction.trader.stores.look(() -> {
             isJudgingDue.set(false);
-            return Stream.generate(answered::poll)
-                    .takeWhile(Objects::nonNull)
-                    .map(sent -> reply(sent.given(), sent.saving()::ofRows))
+            List<Sent> due =
+                    Stream.generate(answered::poll).takeWhile(Objects::nonNull).toList();
+            auction.sender.collect();
+            return due.stream()
+                    .<Runnable>map(sent -> sent.saving().needsARead()
+                            ? () -> answer(sent.given(), sent.saving()::ofRowsAfterARead)
+                            : reply(sent.given(), sent.saving()::ofRows))
                     .toList();
         });
         auction.store.keepLearnt();

@@ -51,12 +51,18 @@ final class Saving {
         return Futures.PATIENCE.plus(ROW.multipliedBy(stored.sealed().size()));
     }
 
-    /** The caller keeps what has been learnt. */
+    /** Whether the alerts should tell by how much another machine has overspent. Only inside a look. */
+    boolean needsARead() {
+        return stored.sealed().stream().anyMatch(Saving::mayLackFunds) && !auction.isInTheRush();
+    }
+
+    Saved ofRowsAfterARead() {
+        var _ = Survey.await(auction.survey.start(Survey.Depth.PAGE), Survey.BRIEF);
+        return ofRows();
+    }
+
+    /** It waits for nothing. The caller keeps what has been learnt. */
     Saved ofRows() {
-        if (auction.look(_ -> stored.sealed().stream().anyMatch(Saving::mayLackFunds)) && !auction.isInTheRush()) {
-            // The alerts then tell by how much another machine has overspent.
-            var _ = Survey.await(auction.survey.start(Survey.Depth.PAGE), Survey.BRIEF);
-        }
         return saved(() -> stored.sealed().stream()
                 .map(word ->
                         row(word.id.lot(), word.sweeps() ? "" : word.id.line().toString(), word))

@@ -118,7 +118,9 @@ final class FramedConnection extends ByteToMessageDecoder {
     }
 
     private void takeOffer(Frames.RequestHead head) throws ProtocolException {
-        if (datagrams == null && head.path().equals(Frames.PING) && head.authorization().isPresent()) {
+        if (datagrams == null
+                && head.path().equals(Frames.PING)
+                && head.authorization().isPresent()) {
             datagrams = new TakenDatagrams(port, caller, head.authorization().get(), (whole, body) -> {
                 Request request = begin(whole);
                 if (request != null) {

@@ -1,11 +1,7 @@
 package gavel.node.port;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Objects;
-import java.net.InetSocketAddress;
-import gavel.client.net.DatagramPort;
 import com.sun.management.UnixOperatingSystemMXBean;
+import gavel.client.net.DatagramPort;
 import gavel.client.net.Frames;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
@@ -23,13 +19,17 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The API's port: frames, HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
 public final class HttpsServer implements AutoCloseable {
@@ -228,7 +228,8 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     private FramedConnection framed(Caller caller) {
-        return new FramedConnection(caller, framedRoutes, heldBytes, knownLoops, moves, Objects.requireNonNull(datagrams));
+        return new FramedConnection(
+                caller, framedRoutes, heldBytes, knownLoops, moves, Objects.requireNonNull(datagrams));
     }
 
     /** Vert.x gets each connection with its TLS already done, and tells the versions of HTTP apart by their first bytes. */

@@ -1,7 +1,5 @@
 package gavel.node.port;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import gavel.client.net.DatagramKey;
 import gavel.client.net.DatagramPort;
 import gavel.client.net.Frames;
@@ -13,6 +11,8 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

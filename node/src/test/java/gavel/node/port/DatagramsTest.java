@@ -2,6 +2,7 @@ package gavel.node.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.clock.Times;
 import gavel.client.net.Call;
 import gavel.client.net.DatagramKey;
 import gavel.client.net.Dialer;
@@ -9,11 +10,10 @@ import gavel.client.net.Frames;
 import gavel.client.net.Identity;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import gavel.node.net.SocketWatcher;
 import gavel.protocol.Cluster;
-import gavel.core.host.Peer;
-import gavel.client.clock.Times;
 import gavel.protocol.api.AccountProof;
 import gavel.protocol.api.Urls;
 import gavel.wire.Wire;
@@ -163,7 +163,8 @@ class DatagramsTest implements SocketWatcher {
             passes = false;
             request.reply(new byte[1]);
         } else if (request.address().equals(Urls.CONNECTION) && !request.isPost()) {
-            request.reply(Wire.encode(new AccountProof.Challenge(request.caller().challenge())));
+            request.reply(
+                    Wire.encode(new AccountProof.Challenge(request.caller().challenge())));
         } else {
             request.caller().proved(LocalRoster.EXCHANGE.verifyingKey());
             request.reply(new byte[0]);

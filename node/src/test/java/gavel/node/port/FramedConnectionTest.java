@@ -6,10 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.linesOf;
 
-import java.util.function.IntFunction;
-import java.net.InetAddress;
-import java.net.DatagramSocket;
-import java.net.DatagramPacket;
 import gavel.client.net.DatagramKey;
 import gavel.client.net.Frames;
 import gavel.core.host.Peer;
@@ -20,6 +16,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -33,6 +32,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -343,7 +343,8 @@ class FramedConnectionTest {
     }
 
     private void send(DatagramSocket from, byte[] datagram) throws IOException {
-        var to = new InetSocketAddress(site.listenHost(), site.endpoint(site.self()).apiPort());
+        var to = new InetSocketAddress(
+                site.listenHost(), site.endpoint(site.self()).apiPort());
         from.send(new DatagramPacket(datagram, datagram.length, to));
     }
 

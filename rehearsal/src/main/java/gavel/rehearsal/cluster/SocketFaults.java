@@ -1,6 +1,5 @@
 package gavel.rehearsal.cluster;
 
-import java.util.concurrent.ThreadLocalRandom;
 import gavel.core.host.Peer;
 import gavel.node.net.SocketWatcher;
 import io.netty.channel.Channel;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
