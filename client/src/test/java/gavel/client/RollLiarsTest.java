@@ -204,6 +204,22 @@ class RollLiarsTest {
         assertThat(servers.validatorsAsked()).hasSizeGreaterThan(LIARS);
     }
 
+    @Test
+    void aReadDuringAnOpeningWaitsForABusyValidatorAndAsksNoQuorum() throws Exception {
+        AuctionInfo closed = new AuctionInfo(AUCTION, "day", Times.nowNs(), 1, Stage.OPEN, Optional.empty());
+        client.rolls().expect(List.of(closed));
+        servers.script = asked -> asked.fail(503, "no quorum has signed its roll");
+        var read = client.reader().auction("day");
+        Thread.sleep(12_000);
+        assertThat(servers.heard)
+                .extracting(Asked::path)
+                .containsOnly(Urls.ROLL)
+                .hasSize(3);
+
+        servers.script = asked -> asked.reply(extract(question(asked), 0, scheduled(Stage.CLOSED), now(0)));
+        assertThat(read.join().stage()).isEqualTo(Stage.CLOSED);
+    }
+
     /** For twenty polls, an hour after the close. */
     private void awaitWins(Supplier<Extract> proof) throws InterruptedException {
         CountDownLatch polls = new CountDownLatch(20);

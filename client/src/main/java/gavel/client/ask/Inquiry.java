@@ -59,6 +59,9 @@ public final class Inquiry<T> {
     /** From then on each poll in vain adds another, so that an honest validator has one well within 30 s of the close. */
     private static final Duration RESULT_IS_LATE = Duration.ofSeconds(12);
 
+    /** A crowd's polls take the opening's processors, so in a cluster that is too slow for proofs that begins as late as it can. */
+    private static final Duration LATER_IF_SLOW = Duration.ofSeconds(6);
+
     /** A validator is kept while it shows that the auction had not ended so lately. The result is then not late until twice that. */
     private static final Duration PROOF_SERVES = Duration.ofSeconds(5);
 
@@ -88,6 +91,7 @@ public final class Inquiry<T> {
     private int fewest;
     private boolean makingDo;
     private boolean polling;
+    private boolean hasProof;
     private boolean expectsNotices;
     private Optional<Backoff> backoff = Optional.empty();
     private Optional<Digest> awaited = Optional.empty();
@@ -120,8 +124,8 @@ public final class Inquiry<T> {
         /** Those in flight that owe a notice. */
         final Set<Integer> unnoticed = new HashSet<>();
 
-        /** Those that have just proved that the result is not theirs to give yet. */
-        final Set<Integer> excused = new HashSet<>();
+        /** Those that have seen a poll through, and owe no notice. */
+        final Set<Integer> waitedAt = new HashSet<>();
 
         int overdue;
         int heard;
@@ -307,7 +311,7 @@ public final class Inquiry<T> {
     }
 
     private void widenIfLate() {
-        if (links.wallNs() >= lateFromNs) {
+        if (links.wallNs() - (hasProof || !links.routes().isSlow() ? 0 : LATER_IF_SLOW.toNanos()) >= lateFromNs) {
             atOnce = Math.min(
                     atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
         }
@@ -315,7 +319,7 @@ public final class Inquiry<T> {
 
     private void ask(Round asked, int validator) {
         asked.flying.add(validator);
-        if (!asked.excused.remove(validator) && expectsNotices) {
+        if (expectsNotices && !asked.waitedAt.contains(validator)) {
             awaitNotice(asked, validator);
         }
         AtomicReference<byte[]> notice = new AtomicReference<>(new byte[0]);
@@ -345,10 +349,10 @@ public final class Inquiry<T> {
                         links.loop());
     }
 
-    /** It goes on listening to a silent one, which may only be busy. */
+    /** It goes on listening to a silent one, which may only be busy. That grows likelier with each, so the next gets longer. */
     private void awaitNotice(Round asked, int validator) {
         asked.unnoticed.add(validator);
-        var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
+        var _ = links.loop().after(NOTICE_WITHIN.toNanos() * (1 + asked.overdue), () -> {
             boolean othersMayBeSilent =
                     asked.overdue < client.cluster().size() - client.cluster().quorum();
             if (asked.unnoticed.remove(validator)
@@ -379,10 +383,11 @@ public final class Inquiry<T> {
     }
 
     private void onNotYet(Round asked, int validator, OptionalLong unendedNs) {
+        asked.waitedAt.add(validator);
         if (unendedNs.isPresent() && links.wallNs() - unendedNs.getAsLong() < PROOF_SERVES.toNanos()) {
             lateFromNs = Math.max(lateFromNs, unendedNs.getAsLong() + 2 * PROOF_SERVES.toNanos());
             atOnce = 1;
-            asked.excused.add(validator);
+            hasProof = true;
             asked.unasked.addFirst(validator);
             return;
         }

@@ -18,6 +18,7 @@ import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.roll.Cursor;
 import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Hush;
 import gavel.protocol.roll.RollQuestion;
 import gavel.protocol.roll.Schedule;
 import gavel.wire.Digest;
@@ -60,6 +61,9 @@ public final class RollReader {
     /** While the whole cluster is short of time before a close, a crowd that turned to quorums would keep it so. */
     private static final Duration LONGEST_IN_A_RUSH = Duration.ofSeconds(25);
 
+    /** The first wait for a validator that is at work during an opening, when no bid depends on the answer. It doubles once. */
+    private static final Duration OPENING_PATIENCE = Duration.ofSeconds(3);
+
     /** After that it asks nobody for twice as long as it has tried, and at least this, or every read in an outage would wait twice. */
     private static final Duration REST = Duration.ofSeconds(5);
 
@@ -76,6 +80,7 @@ public final class RollReader {
     private volatile long restUntilNs = System.nanoTime();
 
     private volatile List<AuctionInfo> open = List.of();
+    private volatile List<AuctionInfo> unsettled = List.of();
 
     public RollReader(Client client) {
         this.client = client;
@@ -92,6 +97,12 @@ public final class RollReader {
     /** The open auctions of the latest extract that had any. */
     public List<AuctionInfo> lastSeen() {
         return open;
+    }
+
+    /** Takes what a folder has heard of the auctions, so that a first question knows whether a close is near. */
+    public void expect(List<AuctionInfo> known) {
+        List<AuctionInfo> unended = known.stream().filter(it -> !it.hasEnded()).toList();
+        unsettled = unsettled.isEmpty() ? unended : unsettled;
     }
 
     /** An extract from after this call, with all that the key may read. */
@@ -122,6 +133,9 @@ public final class RollReader {
                 .filter(it -> it.stage() == Stage.OPEN)
                 .toList();
         open = seen.isEmpty() ? open : seen;
+        unsettled = extract.schedule().auctions().stream()
+                .filter(it -> !it.hasEnded())
+                .toList();
         var _ = client.clock()
                 .take(
                         extract.certificate().votes().stream()
@@ -157,6 +171,7 @@ public final class RollReader {
         private int wanted;
         private int ended;
         private int slowWaits;
+        private int openingWaits;
 
         /** Those that are in no position to make a roll, or lie. A busy one is not among them. */
         private int failed;
@@ -230,8 +245,23 @@ public final class RollReader {
             }
         }
 
+        /** Whether validators have their quorum, and a close takes their time. A crowd that asked quorums would keep it so. */
+        private boolean isBusyWithAClose() {
+            return isSlow && failed <= cluster.overlap() / 2 && isAroundAClose();
+        }
+
+        private boolean isAroundAClose() {
+            return unsettled.stream().anyMatch(it -> Hush.PROGRAMS.covers(it.closeNs(), links.wallNs()));
+        }
+
+        private boolean isBusyWithAnOpening() {
+            return isBusyWithAClose() && unsettled.stream().allMatch(it -> it.closeNs() < links.wallNs());
+        }
+
         private Duration longest() {
-            if (links.routes().isSlow()) {
+            if (isBusyWithAClose()) {
+                return Hush.LONGEST_AFTER;
+            } else if (links.routes().isSlow() || (failed == 0 && isAroundAClose())) {
                 return LONGEST_IN_A_RUSH;
             }
             return failed > 0 && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST;
@@ -243,6 +273,8 @@ public final class RollReader {
                     && holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
                             .isPresent()) {
                 timer = links.loop().after(LONGEST.toNanos(), this::widen);
+            } else if (isBusyWithAnOpening()) {
+                timer = links.loop().after(OPENING_PATIENCE.toNanos() << Math.min(openingWaits++, 1), this::widen);
             } else if (isSlow || links.routes().isSlow() || isArriving || asked.size() >= TRIED_SOON) {
                 long waitNs = BUSY_PATIENCE.toNanos() << Math.min(slowWaits++, 2);
                 timer = links.loop().after(waitNs - PATIENCE.toNanos(), this::widen);

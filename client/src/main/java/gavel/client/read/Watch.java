@@ -36,7 +36,7 @@ public final class Watch implements AutoCloseable {
     /** A push that took longer would misdate an instruction. */
     private static final Duration PROMPT = Duration.ofSeconds(1);
 
-    /** A view that is so much older than it should be is not called current, and a page then leaves its validator. */
+    /** A view that is so much older than it should be is not called current, and except around a close a page then leaves its validator. */
     private static final Duration LATE = Duration.ofSeconds(5);
 
     private static final Duration LOOK = Duration.ofSeconds(5);
@@ -204,12 +204,15 @@ public final class Watch implements AutoCloseable {
 
         private void look() {
             Moment now = Moment.now();
-            if (!prompt && isHushed(now)) {
+            boolean isHushed = isHushed(now);
+            if (!prompt && isHushed) {
                 hushedNs = now.stopwatchNs();
             }
-            long allowedNs = Limits.PUSH.plus(prompt ? LATE : SLACK).toNanos();
-            boolean isOld = now.stopwatchNs() - throughNs > allowedNs
-                    && (!hasPushed || prompt || now.stopwatchNs() - hushedNs > Limits.PUSH.toNanos());
+            long allowedNs = Limits.PUSH
+                    .plus(prompt ? (isHushed ? SLACK.dividedBy(2) : LATE) : SLACK)
+                    .toNanos();
+            boolean isOld =
+                    now.stopwatchNs() - throughNs > allowedNs && now.stopwatchNs() - hushedNs > Limits.PUSH.toNanos();
             if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {

@@ -49,6 +49,7 @@ record Extracts(Trader trader) {
 
     /** It opens no store, so it asks for all entries. */
     Optional<Ahead> readAhead() {
+        trader.client.rolls().expect(trader.catalogue.all());
         return Futures.join(trader.client
                         .rolls()
                         .read(new RollReader.Holder(trader.name(), trader.keys.likeliest(), List.of(), FEW)))

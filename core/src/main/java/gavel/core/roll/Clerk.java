@@ -85,6 +85,13 @@ final class Clerk {
         return ledger.auction(replica.auction()).isPresent();
     }
 
+    /** All that a roll depends on beside its askers. A round that has the basis of the last would only repeat its work. */
+    record Basis(Heights heights, long block) {}
+
+    Basis basis(Heights heights) {
+        return new Basis(heights, ledger.height());
+    }
+
     /** For any thread. */
     long entriesOf(VerifyingKey key) {
         return chains.values().stream().mapToLong(it -> it.count(key)).sum();

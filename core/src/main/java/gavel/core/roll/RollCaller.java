@@ -50,6 +50,7 @@ final class RollCaller {
 
     private final BitSet answered = new BitSet();
     private final BitSet forgers = new BitSet();
+    private Optional<Clerk.Basis> basis = Optional.empty();
     private boolean isPush;
     private int rounds;
     private long roundNs;
@@ -108,12 +109,16 @@ final class RollCaller {
         Heights held = Heights.of(replicas, lane -> Math.min(lane.held(), lane.goal()));
         self.broadcast(message.apply(held));
 
-        rolling = true;
-        clerk.roll(askers, held, roll -> roll, roll -> {
-            rolling &= round < rounds;
-            rolls.putIfAbsent(roll.statement(), roll);
-            advance();
-        });
+        Clerk.Basis now = clerk.basis(held);
+        if (!basis.equals(Optional.of(now))) {
+            basis = Optional.of(now);
+            rolling = true;
+            clerk.roll(askers, held, roll -> roll, roll -> {
+                rolling &= !basis.equals(Optional.of(now));
+                rolls.putIfAbsent(roll.statement(), roll);
+                advance();
+            });
+        }
         self.host().after(Timer.ROLL_ROUND.duration(), () -> recall(round));
     }
 

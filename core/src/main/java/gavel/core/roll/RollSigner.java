@@ -49,6 +49,9 @@ final class RollSigner {
         /** Present while the caller waits for a signature. */
         Optional<Heights> wanted;
 
+        Optional<Clerk.Basis> basis = Optional.empty();
+        Optional<RollMessage.Signed> signed = Optional.empty();
+
         Call(int caller, RollMessage.Call message) {
             this.caller = caller;
             this.number = message.number();
@@ -129,18 +132,31 @@ final class RollSigner {
         if (call.wanted.isEmpty() || self.host().monotonicNs() - call.cameNs > Timer.ROLL_LIFE.ns()) {
             return true;
         }
-        Optional<Heights> heights = heights(call.tips, call.wanted.get());
+        Optional<Heights> heights =
+                call.askers.stream().allMatch(asker -> asker.key().isEmpty())
+                        ? Optional.of(Heights.NONE)
+                        : heights(call.tips, call.wanted.get());
         if (heights.isEmpty() || log.ledger().height() < call.block) {
             return false;
         }
 
         call.wanted = Optional.empty();
+        Optional<Clerk.Basis> basis = heights.map(clerk::basis);
+        if (basis.equals(call.basis)) {
+            call.signed.ifPresent(signed -> self.send(call.caller, signed));
+            return true;
+        }
+        call.basis = basis;
+        call.signed = Optional.empty();
         Boots boots = self.boots();
         clerk.roll(
                 call.askers,
                 heights.get(),
                 roll -> new RollMessage.Signed(call.number, roll.statement(), vote(roll, call.wallNs, boots)),
-                signed -> self.send(call.caller, signed));
+                signed -> {
+                    call.signed = Optional.of(signed);
+                    self.send(call.caller, signed);
+                });
         return true;
     }
 

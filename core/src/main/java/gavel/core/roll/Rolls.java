@@ -38,14 +38,20 @@ public final class Rolls {
     /** Whom a call is for. Watchers are often bidding, and would cost those who wait a second round. */
     public enum Kind {
         /** Its salt shows that the roll is fresh. */
-        QUESTION(Timer.ROLL_PERIOD.ns(), RollMessage.MOST_ASKERS / 2),
+        QUESTION(Timer.ROLL_PERIOD.ns(), RollMessage.MOST_ASKERS / 2, 4),
         /** Only the signers' times show that. */
-        PUSH(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS);
+        PUSH(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS, 2),
+        /** The same for an extract that all get alike. It names no key, so a signer that is behind with the lanes can sign it. */
+        SHARED(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS, 1);
 
         private final long periodNs;
         private final int mostAskers;
 
-        Kind(long periodNs, int mostAskers) {
+        /** Together they are within what a signer keeps. */
+        private final int mostUnderWay;
+
+        Kind(long periodNs, int mostAskers, int mostUnderWay) {
+            this.mostUnderWay = mostUnderWay;
             this.periodNs = periodNs;
             this.mostAskers = mostAskers;
         }
@@ -130,7 +136,7 @@ public final class Rolls {
 
     private void plan(Gathering gathering) {
         if (!gathering.due
-                && gathering.underWay < RollSigner.CALLS_KEPT / Kind.values().length
+                && gathering.underWay < gathering.kind.mostUnderWay
                 && !(gathering.accounts.isEmpty() && gathering.strangers.isEmpty())) {
             gathering.due = true;
             long waitNs = Math.max(0, gathering.nextNs - self.host().monotonicNs());
@@ -159,7 +165,7 @@ public final class Rolls {
 
         // At random, so that an answer to an earlier boot does not pass for one to this.
         long number = self.host().random().nextLong();
-        long oldestNs = kind == Kind.PUSH ? self.host().wallNs() - Timer.ROLL_LIFE.ns() : Long.MIN_VALUE;
+        long oldestNs = kind != Kind.QUESTION ? self.host().wallNs() - Timer.ROLL_LIFE.ns() : Long.MIN_VALUE;
         RollCaller caller = new RollCaller(
                 self, clerk, number, waiters.stream().map(Waiter::asker).toList(), oldestNs, outcome -> {
                     callers.remove(number);
@@ -172,6 +178,6 @@ public final class Rolls {
                 });
         callers.put(number, caller);
         gathering.underWay++;
-        caller.start(kind == Kind.QUESTION);
+        caller.start(kind != Kind.PUSH);
     }
 }

@@ -33,7 +33,7 @@ final class Delays {
         long nowNs = System.nanoTime();
         if (nowNs - dueNs >= 0 && nextNs.compareAndSet(dueNs, nowNs + LEAD.toNanos())) {
             backend.onCore(
-                    () -> backend.validator().rolls().ask(Rolls.Kind.PUSH, RollQuestion.SHARED.asker(0), this::keep));
+                    () -> backend.validator().rolls().ask(Rolls.Kind.SHARED, RollQuestion.SHARED.asker(0), this::keep));
         }
     }
 

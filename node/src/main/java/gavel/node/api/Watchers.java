@@ -49,8 +49,8 @@ final class Watchers {
     /** What a scan found of the ledger, and of one key's entries. */
     private record Seen(long atNs, long height, long entries) {}
 
-    /** The most changes and programs that one scan pushes. Pages get their regular pushes in any case. */
-    private record Pace(int changes, int programs, boolean servesTheBusy) {}
+    /** The most that one scan pushes of changes, and of regular pushes to pages and to programs. */
+    private record Pace(int changes, int pages, int programs, boolean servesTheBusy) {}
 
     /** Its fields belong to the pushes' thread. */
     private static final class Watcher {
@@ -165,10 +165,11 @@ final class Watchers {
 
     private Pace pace() {
         if (isIn(Hush.ALL)) {
-            return new Pace(CHANGES_IN_A_HUSH, 0, false);
+            return new Pace(CHANGES_IN_A_HUSH, FEW, 0, false);
         }
         return new Pace(
                 isRush() ? CHANGES_IN_A_RUSH : RollMessage.MOST_ASKERS,
+                watchers.size(),
                 isIn(Hush.PROGRAMS) ? 0 : Math.max(FEW, watchers.size() / SCANS_FOR_ALL),
                 true);
     }
@@ -195,23 +196,28 @@ final class Watchers {
         }
 
         long nowNs = System.nanoTime();
+        int underWay = 0;
         List<Runnable> asks = new ArrayList<>();
         List<Map.Entry<Watcher, Seen>> changed = new ArrayList<>();
+        List<Map.Entry<Watcher, Seen>> pages = new ArrayList<>();
         List<Map.Entry<Watcher, Seen>> programs = new ArrayList<>();
         for (Watcher watcher : watchers.values()) {
             if (watcher.underWay) {
+                underWay++;
                 continue;
             }
             Seen seen = new Seen(nowNs, height, rolls.entriesOf(watcher.key));
-            if ((watcher.prompt && watcher.isDue(seen)) || (pace.servesTheBusy() && watcher.isFallingBehind(seen))) {
+            if (pace.servesTheBusy() && watcher.isFallingBehind(seen)) {
                 asks.add(ask(watcher, seen));
             } else if (watcher.isDue(seen)) {
-                programs.add(Map.entry(watcher, seen));
+                (watcher.prompt ? pages : programs).add(Map.entry(watcher, seen));
             } else if (watcher.hasNews(seen)) {
                 changed.add(Map.entry(watcher, seen));
             }
         }
         asks.addAll(askOldest(changed, pace.changes()));
+        // Those that are under way count too, or pushes that fail would pile up in ever larger calls.
+        asks.addAll(askOldest(pages, Math.max(0, pace.pages() - underWay)));
         asks.addAll(askOldest(programs, pace.programs()));
         backend.onCore(() -> {
             asks.forEach(Runnable::run);

@@ -6,7 +6,7 @@ import java.time.Duration;
 public enum Hush {
     /** Only pages, and accounts that would fall far behind, get pushes. */
     PROGRAMS(Duration.ofSeconds(15)),
-    /** Pages get their regular pushes and few others. Nobody else gets any. */
+    /** A few pages get a push each second. Nobody else gets any. */
     ALL(Duration.ofSeconds(5));
 
     /** It ends with the auction, and at the latest so long after the close. */
