@@ -31,6 +31,7 @@ import gavel.node.watch.Health;
 import gavel.node.watch.Metrics;
 import gavel.node.watch.MetricsServer;
 import gavel.node.watch.Monitor;
+import gavel.node.watch.Vacancies;
 import gavel.node.watch.Warmth;
 import gavel.node.web.Board;
 import gavel.protocol.Address;
@@ -140,12 +141,14 @@ public final class Node implements AutoCloseable {
                     server::knownConnections);
 
             network.listen();
+            Vacancies vacancies = new Vacancies(other -> monitor.health().hears(other));
             Board board = new Board(cluster, self, validator.moves());
             server.listen(
                     router -> {
                         api.mount(router);
                         board.mount(router);
                         monitor.mount(router);
+                        vacancies.mount(router, cluster);
                     },
                     api::handle);
             core.start(network::flush);

@@ -3,12 +3,9 @@ package gavel.node.spare;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.log.FollowedLog;
-import gavel.crypto.sign.SigningKey;
-import gavel.node.host.ProcessHost;
 import gavel.node.watch.Health;
 import gavel.node.watch.PinnedHttp;
 import gavel.protocol.Cluster;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.log.Block;
@@ -27,17 +24,15 @@ final class Follower {
 
     private final Cluster cluster;
     private final int validator;
-    private final SigningKey identity;
     private final Lookout lookout;
     private final FollowedLog log;
     private volatile long height;
     private volatile long nextCloseNs;
     private volatile boolean stopped;
 
-    Follower(Cluster cluster, int validator, SigningKey identity, Lookout lookout, Store store) {
+    Follower(Cluster cluster, int validator, Lookout lookout, Store store) {
         this.cluster = cluster;
         this.validator = validator;
-        this.identity = identity;
         this.lookout = lookout;
         this.log = new FollowedLog(cluster, store);
         note();
@@ -91,7 +86,7 @@ final class Follower {
     private List<Block> read(PinnedHttp http, long to) throws IOException {
         return http.getWire(
                         Urls.withEdition(Urls.BLOCKS + "?from=" + (height + 1) + "&to=" + to),
-                        Pass.sign(cluster, identity, ProcessHost.systemWallNs()),
+                        lookout.pass(),
                         Replies.Blocks.class)
                 .blocks();
     }

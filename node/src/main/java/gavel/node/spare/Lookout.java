@@ -1,21 +1,29 @@
 package gavel.node.spare;
 
 import gavel.core.host.Peer;
+import gavel.crypto.sign.SigningKey;
+import gavel.node.host.ProcessHost;
 import gavel.node.watch.Health;
 import gavel.node.watch.PinnedHttp;
+import gavel.node.watch.Vacancies;
 import gavel.protocol.Cluster;
 import gavel.protocol.Moves;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps asking after the health of the processes that it is asked about, each on a thread of its own. */
@@ -28,11 +36,13 @@ final class Lookout implements Vigil.Eyes, AutoCloseable {
     private record Answer(PinnedHttp http, Health health, long atNs) {}
 
     private final Cluster cluster;
+    private final SigningKey identity;
     private final Moves moves;
     private final Map<Peer, Asking> asking = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    Lookout(Cluster cluster) {
+    Lookout(Cluster cluster, SigningKey identity) {
+        this.identity = identity;
         this.cluster = cluster;
         this.moves = new Moves(cluster);
     }
@@ -45,6 +55,23 @@ final class Lookout implements Vigil.Eyes, AutoCloseable {
     @Override
     public Roster.Endpoint endpoint(Peer peer) {
         return moves.endpoint(peer.validator(), peer.shard());
+    }
+
+    @Override
+    public boolean claim(Peer own) {
+        Pass pass = pass();
+        List<CompletableFuture<Boolean>> asked = IntStream.rangeClosed(1, cluster.size())
+                .mapToObj(other -> http(new Peer(other, own.shard())))
+                .flatMap(Optional::stream)
+                .map(http -> CompletableFuture.supplyAsync(() -> http.accepts(Vacancies.PATH, pass), threads)
+                        .completeOnTimeout(false, FRESH.toMillis(), TimeUnit.MILLISECONDS))
+                .toList();
+        return Shortage.isGranted(asked.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Shows that the spare is its validator's. */
+    Pass pass() {
+        return Pass.sign(cluster, identity, ProcessHost.systemWallNs());
     }
 
     /** The way to a process that answers. */

@@ -1,8 +1,10 @@
 package gavel.node.spare;
 
 import gavel.node.watch.Health;
+import gavel.node.watch.Vacancies;
 import gavel.protocol.Cluster;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -23,7 +25,7 @@ record Shortage(int validators, int quorum, List<Integer> silent, int idle) {
 
     /** Empty if the shard has a quorum, or too few answer for spares to make one. It may be the asker that is cut off. */
     static Optional<Shortage> of(Cluster cluster, List<Health> answers) {
-        if (answers.isEmpty() || answers.size() < cluster.quorum() - Spare.MOST_IN_A_SHARD) {
+        if (answers.isEmpty() || answers.size() < cluster.quorum() - Vacancies.IN_A_SHARD) {
             return Optional.empty();
         }
         List<Integer> silent = without(cluster, answers, Health::hears);
@@ -40,13 +42,18 @@ record Shortage(int validators, int quorum, List<Integer> silent, int idle) {
     Optional<Duration> turnOf(int validator) {
         int place = silent.indexOf(validator);
         int needed = quorum - (validators - silent.size());
-        if (place < 0 || needed > Spare.MOST_IN_A_SHARD || (needed <= 0 && idle >= Spare.MOST_IN_A_SHARD)) {
+        if (place < 0 || needed > Vacancies.IN_A_SHARD || (needed <= 0 && idle >= Vacancies.IN_A_SHARD)) {
             return Optional.empty();
         }
         return Optional.of(
                 needed > 0
                         ? TURN.multipliedBy(Math.max(0, place - needed + 1))
                         : RECOVERY.plus(TURN.multipliedBy(place)));
+    }
+
+    /** Each process has two vacancies, so no three spares can each get over two thirds of these answers. */
+    static boolean isGranted(List<Boolean> answers) {
+        return 3L * Collections.frequency(answers, true) > 2L * answers.size();
     }
 
     private static List<Integer> without(Cluster cluster, List<Health> answers, BiPredicate<Health, Integer> says) {

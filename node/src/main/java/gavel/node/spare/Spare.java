@@ -41,9 +41,6 @@ import org.slf4j.LoggerFactory;
 
 /** A process that is in no shard yet. It warms up and follows the log, until a fence or its administrator gives it one. */
 public final class Spare implements Warming, AutoCloseable {
-    /** A process votes beside no more spares than this that have yet to refill. */
-    public static final int MOST_IN_A_SHARD = 2;
-
     private static final Logger LOG = LoggerFactory.getLogger(Spare.class);
     private static final Duration PERIOD = Duration.ofMillis(100);
 
@@ -70,13 +67,13 @@ public final class Spare implements Warming, AutoCloseable {
         // A takeover is no time to learn that the share is missing.
         keys.share(cluster);
         this.validator = keys.validatorIn(cluster.roster());
-        this.lookout = new Lookout(cluster);
+        this.lookout = new Lookout(cluster, keys.signingKey());
         this.store = new DiskStore(
                 new DataFolder(config.data()).open(cluster, new Peer(validator, DataFolder.NO_SHARD)),
                 Runnable::run,
                 storeFailed::completeExceptionally,
                 _ -> {});
-        this.follower = new Follower(cluster, validator, keys.signingKey(), lookout, store);
+        this.follower = new Follower(cluster, validator, lookout, store);
         this.rounds = new Rounds(cluster, lookout::endpoint, () -> closesWithin(Monitor.NEAR_A_CLOSE));
         closers.addAll(List.of(rounds::close, follower::stop, fences::shutdownNow, lookout::close, store::close));
     }

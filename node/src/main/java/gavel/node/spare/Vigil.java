@@ -31,12 +31,15 @@ final class Vigil {
 
     private static final Logger LOG = LoggerFactory.getLogger(Vigil.class);
 
-    /** What is known of the cluster now. Neither call waits. */
+    /** What is known of the cluster now. */
     interface Eyes {
         /** Empty if the process has not answered lately. */
         Optional<Health> health(Peer peer);
 
         Roster.Endpoint endpoint(Peer peer);
+
+        /** Asks that process's shard for one of its two vacancies, and waits a moment for the answers. */
+        boolean claim(Peer own);
     }
 
     private record Fencing(Peer peer, Roster.Endpoint endpoint, long sinceNs, CompletableFuture<?> confirmed) {}
@@ -97,8 +100,12 @@ final class Vigil {
             LOG.error("{} is fenced, but shard {} no longer needs this spare: start that machine again", host, shard);
             fencing = null;
         } else if (due.contains(shard)) {
-            LOG.warn("{} is fenced", host);
-            return OptionalInt.of(shard);
+            if (eyes.claim(begun.peer())) {
+                LOG.warn("{} is fenced", host);
+                return OptionalInt.of(shard);
+            }
+            LOG.info("shard {} has no vacancy for this spare", shard);
+            shortSinceNs.put(shard, nowNs + Shortage.TURN.toNanos() / 2);
         }
         return OptionalInt.empty();
     }

@@ -72,25 +72,36 @@ public record PinnedHttp(SSLSocketFactory sockets, String host, int port, Option
     }
 
     public <T> T get(String path, Class<T> type) throws IOException {
-        return Json.decodeKnown(type, get(path, Map.of(), MAX_REPLY_BYTES));
+        return Json.decodeKnown(type, request("GET", path, Map.of(), MAX_REPLY_BYTES));
     }
 
     /** For a reply that may be as large as a block of the log. */
     public <T> T getWire(String pathAndQuery, Pass pass, Class<T> type) throws IOException {
         Map<String, String> headers = Map.of("Accept", Urls.WIRE_TYPE, "Authorization", pass.header());
-        return Wire.decode(type, get(pathAndQuery, headers, Message.MAX_BYTES));
+        return Wire.decode(type, request("GET", pathAndQuery, headers, Message.MAX_BYTES));
+    }
+
+    /** Posts nothing but the pass, and says whether the answer was a success. */
+    public boolean accepts(String path, Pass pass) {
+        try {
+            request("POST", path, Map.of("Authorization", pass.header()), MAX_REPLY_BYTES);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private PinnedHttp tried() {
         try {
-            get("/health", Map.of(), MAX_REPLY_BYTES);
+            request("GET", "/health", Map.of(), MAX_REPLY_BYTES);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(String.valueOf(e.getMessage()), e);
         }
     }
 
-    private byte[] get(String pathAndQuery, Map<String, String> headers, int mostBytes) throws IOException {
+    private byte[] request(String method, String pathAndQuery, Map<String, String> headers, int mostBytes)
+            throws IOException {
         HttpsURLConnection connection;
         try {
             connection = (HttpsURLConnection) new URI("https", null, host, port, null, null, null)
@@ -101,6 +112,7 @@ public record PinnedHttp(SSLSocketFactory sockets, String host, int port, Option
             throw new IOException(e);
         }
         proxy.flatMap(HttpProxy::login).map(PinnedHttp::forProxy).ifPresent(connection::setAuthenticator);
+        connection.setRequestMethod(method);
         headers.forEach(connection::setRequestProperty);
         connection.setSSLSocketFactory(sockets);
         connection.setHostnameVerifier((_, _) -> true); // The pin has already said who it is.

@@ -7,6 +7,7 @@ import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.watch.Capacity;
 import gavel.node.watch.Health;
+import gavel.node.watch.Vacancies;
 import gavel.node.watch.Warmth;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
@@ -42,6 +43,8 @@ class VigilTest implements Vigil.Eyes {
     private final List<Integer> taken = new ArrayList<>();
     private final Map<Integer, Vigil> spares = new TreeMap<>();
     private IntFunction<CompletableFuture<?>> fence = _ -> CompletableFuture.completedFuture(null);
+    private final Vacancies vacancies = new Vacancies(validator -> !down.contains(validator));
+    private boolean sparesAreHeard = true;
     private boolean nearAClose = true;
     private long nowNs;
 
@@ -74,6 +77,26 @@ class VigilTest implements Vigil.Eyes {
 
         pass(120);
         assertThat(fenced).containsExactly(2, 3);
+    }
+
+    @Test
+    void twoSparesThatAreSlowToStartKeepTheRestOutForHalfAMinute() {
+        sparesAreHeard = false;
+        lose(List.of(2, 3, 5, 8, 11, 13, 17, 20, 21), 30);
+        assertThat(taken).containsExactly(2, 3);
+
+        pass(20);
+        assertThat(taken).hasSize(4);
+    }
+
+    @Test
+    void aVacancyGoesOnlyToOneThatIsSilentAndIsNotRenewed() {
+        down.add(2);
+
+        assertThat(vacancies.grant(1, 0)).isFalse();
+        assertThat(vacancies.grant(2, 0)).isTrue();
+        assertThat(vacancies.grant(2, Vacancies.HELD_FOR.toNanos() - 1)).isTrue();
+        assertThat(vacancies.grant(2, Vacancies.HELD_FOR.toNanos())).isFalse();
     }
 
     @Test
@@ -169,7 +192,7 @@ class VigilTest implements Vigil.Eyes {
                     .map(Map.Entry::getKey)
                     .toList();
             taking.forEach(spares::remove);
-            taking.forEach(down::remove);
+            taking.stream().filter(_ -> sparesAreHeard).forEach(down::remove);
             taken.addAll(taking);
             recovering.addAll(taking);
         }
@@ -215,6 +238,11 @@ class VigilTest implements Vigil.Eyes {
     @Override
     public Roster.Endpoint endpoint(Peer peer) {
         return CLUSTER.roster().member(peer.validator()).endpoints().getFirst();
+    }
+
+    @Override
+    public boolean claim(Peer own) {
+        return Shortage.isGranted(List.of(vacancies.grant(own.validator(), nowNs)));
     }
 
     private static Cluster cluster() {

@@ -1,6 +1,6 @@
 package gavel.rehearsal.workload;
 
-import gavel.node.spare.Spare;
+import gavel.node.watch.Vacancies;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,7 +79,7 @@ public final class Conditions {
 
     /** How many of the fenced machines can have a spare in their place. */
     public int spares() {
-        return Math.min(fenced.size(), Spare.MOST_IN_A_SHARD);
+        return Math.min(fenced.size(), Vacancies.IN_A_SHARD);
     }
 
     public boolean silent(int validator) {
