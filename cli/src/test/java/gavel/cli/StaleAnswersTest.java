@@ -55,6 +55,7 @@ class StaleAnswersTest {
     private static final Pattern OF_THE_LEDGER = Pattern.compile(String.join(
             "|",
             Urls.AUCTIONS + "(/[^/]+)?",
+            Urls.PLACEMENTS,
             Urls.ACCOUNTS + ".*",
             Urls.PAYOUTS,
             Urls.SUCCESSOR,
@@ -140,6 +141,8 @@ class StaleAnswersTest {
                 "exchange settlement",
                 "exchange rows --csv",
                 "exchange keys",
+                "exchange placement",
+                "exchange place @next.json",
                 "exchange amend other @offers.csv",
                 "exchange curtail other @offers.csv",
                 "exchange documents --eic 11XVELTGRID----X --out @papers",

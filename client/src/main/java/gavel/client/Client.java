@@ -47,6 +47,7 @@ public final class Client implements AutoCloseable {
     private final Reader reader;
     private final ClusterClock clock;
     private final RollReader rolls;
+    private final Placements placements;
 
     private volatile boolean closed;
 
@@ -57,6 +58,7 @@ public final class Client implements AutoCloseable {
         this.reader = new Reader(this, new Credential.None(), Optional.empty());
         this.clock = new ClusterClock(this);
         this.rolls = new RollReader(this);
+        this.placements = new Placements(this, network);
     }
 
     public Cluster cluster() {
@@ -86,7 +88,7 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * The way to bid in one auction for the accounts of one shard ({@link Cluster#shardOf}). Keep it: it puts entries
+     * The way to bid in one auction for the accounts of one shard ({@link Placements#of}). Keep it: it puts entries
      * that are sent together into one request.
      */
     public Bidding bidding(Digest auction, long closeNs, int shard) {
@@ -95,6 +97,10 @@ public final class Client implements AutoCloseable {
 
     public Reader reader() {
         return reader;
+    }
+
+    public Placements placements() {
+        return placements;
     }
 
     public RollReader rolls() {
@@ -177,7 +183,7 @@ public final class Client implements AutoCloseable {
     }
 
     public Links links(int shard) {
-        Objects.checkIndex(shard, cluster().shards());
+        Objects.checkIndex(shard, cluster().roster().addressedShards());
         return links.computeIfAbsent(
                 shard,
                 _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed, clock::guessNs));

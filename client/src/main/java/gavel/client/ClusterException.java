@@ -26,6 +26,15 @@ public class ClusterException extends RuntimeException {
         }
     }
 
+    /** The question went to a shard by a placement that is not the one for it. */
+    public static final class WrongShard extends ClusterException {
+        private static final long serialVersionUID = 1;
+
+        public WrongShard(String message) {
+            super(true, message);
+        }
+    }
+
     /** Whether validators refused the pass itself, and not what it asked for. */
     public boolean isAboutPass() {
         return aboutPass;

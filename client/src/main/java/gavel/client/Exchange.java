@@ -254,10 +254,15 @@ public final class Exchange {
      * Liars could show such a process a log in which the auction closes, and get its shares.
      */
     public CompletableFuture<List<Integer>> validatorsWithoutCancellation(Digest auction) {
+        return Futures.then(
+                client.placements().lookAgain(), placed -> validatorsWithoutCancellation(auction, placed.shards()));
+    }
+
+    private CompletableFuture<List<Integer>> validatorsWithoutCancellation(Digest auction, int shards) {
         List<CompletableFuture<Optional<Integer>>> doubts = new ArrayList<>();
         for (int validator = 1; validator <= cluster.size(); validator++) {
             Optional<Integer> doubt = Optional.of(validator);
-            for (int shard = 0; shard < cluster.shards(); shard++) {
+            for (int shard = 0; shard < shards; shard++) {
                 doubts.add(client.reader()
                         .auctionAt(validator, shard, auction.toString())
                         .thenApply(info -> doubt.filter(_ -> info.stage() != Stage.CANCELLED))

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +48,20 @@ public record FoundEntries(
                 true,
                 OptionalLong.of(timeNs),
                 Optional.empty());
+    }
+
+    /** For a search that could not begin, since no validator gave the auction's placement. */
+    static FoundEntries noneAfter(Throwable failure) {
+        if (!(Futures.cause(failure) instanceof ClusterException shortfall)) {
+            throw new CompletionException(Futures.cause(failure));
+        }
+        return new FoundEntries(
+                Entries.concat(List.of()),
+                Set.of(),
+                Optional.empty(),
+                true,
+                OptionalLong.empty(),
+                Optional.of(shortfall));
     }
 
     /** Throws the shortfall, if there is one. */

@@ -4,6 +4,11 @@ import gavel.client.bidding.Certificates;
 import gavel.client.bidding.Flaws;
 import gavel.client.net.Dialer;
 import gavel.protocol.Cluster;
+import gavel.protocol.Placement;
+import gavel.wire.Digest;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A process's access to one cluster: its threads and the certificates it has verified. Make one, and any number of
@@ -12,7 +17,8 @@ import gavel.protocol.Cluster;
 public final class Network implements AutoCloseable {
     private static final int HOME_AND_STANDBY = 2;
 
-    private final Cluster cluster;
+    private final Map<Optional<Digest>, Cluster> placed = new ConcurrentHashMap<>();
+    private volatile Cluster cluster;
     private final Dialer dialer;
     private final Certificates certificates;
     private final Flaws flaws;
@@ -23,7 +29,8 @@ public final class Network implements AutoCloseable {
     }
 
     public Network(Cluster cluster, int threads) {
-        this.cluster = cluster;
+        this.cluster = cluster.atFirst();
+        placed.put(Optional.empty(), this.cluster);
         this.dialer = new Dialer(cluster, threads);
         this.certificates = new Certificates(cluster, Math.max(1, threads / 2));
         this.flaws = new Flaws(cluster);
@@ -37,6 +44,7 @@ public final class Network implements AutoCloseable {
         Dialer.preload();
     }
 
+    /** Under the latest placement that any of its clients has met. {@link Placements} finds an auction's, or the present one. */
     public Cluster cluster() {
         return cluster;
     }
@@ -60,6 +68,19 @@ public final class Network implements AutoCloseable {
         dialer.close();
         certificates.close();
         flaws.close();
+    }
+
+    Optional<Cluster> placed(Optional<Digest> id) {
+        return Optional.ofNullable(placed.get(id));
+    }
+
+    /** Takes a verified placement, and gives the cluster under it. */
+    synchronized Cluster learn(Placement placement) {
+        Cluster under = cluster.under(placement);
+        dialer.moves().learn(placement);
+        cluster = placement.number() > cluster.placement().number() ? under : under.under(cluster.placement());
+        placed.put(under.placementId(), under);
+        return under;
     }
 
     Dialer dialer() {

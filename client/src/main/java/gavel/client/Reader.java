@@ -334,15 +334,19 @@ public final class Reader {
      * that at hand. A confidential auction with divisible lots needs {@link #as the account's key}.
      */
     public CompletableFuture<Optional<List<Win>>> wins(AuctionInfo auction, String account) {
+        return client.placements().inShardOf(account, auction, shard -> wins(auction, account, shard));
+    }
+
+    private CompletableFuture<Optional<List<Win>>> wins(AuctionInfo auction, String account, int shard) {
         return credential.show(
                 client,
                 Call.get(Urls.wins(auction.id(), account) + WAIT),
                 call -> inquire(
-                                cluster.shardOf(account),
+                                shard,
                                 call,
                                 reply -> reply.as(Replies.Wins.class)
                                         .proved()
-                                        .map(proved -> verified(proved, isProved(proved, auction.id(), account))
+                                        .map(proved -> verified(proved, isProved(proved, auction.id(), account, shard))
                                                 .wins()))
                         .awaitingResult(auction.id(), auction.closeNs())
                         .after(turnAfterTheClose(auction))
@@ -363,10 +367,10 @@ public final class Reader {
                         : leftNs + ThreadLocalRandom.current().nextLong(lastNs * 2 / 5, lastNs + 1));
     }
 
-    private boolean isProved(ProvedWins proved, Digest auction, String account) {
+    private boolean isProved(ProvedWins proved, Digest auction, String account, int shard) {
         return proved.statementFor(auction, account)
                 .filter(statement -> client.certificates()
-                        .verify(cluster.shardOf(account), statement, proved.certificate())
+                        .verify(shard, statement, proved.certificate())
                         .join())
                 .isPresent();
     }
@@ -426,14 +430,20 @@ public final class Reader {
 
     /** One account's rows. Validators go through their whole shard for them, so it is slow. */
     public CompletableFuture<List<RevealedRow>> rows(CertifiedResult result, String account, SigningKey key) {
-        return Futures.orElse(
-                new Revealed(client, result.result().summary(), new Credential.Key(key)).ofAccount(account),
-                ClusterException.Archived.class::isInstance,
-                () -> Futures.then(listing(result.auction()), listing -> sift(result, listing, account)));
+        return Futures.then(
+                client.placements().of(result.auction()),
+                placed -> Futures.orElse(
+                        new Revealed(client, result.result().summary(), new Credential.Key(key))
+                                .ofAccount(account, placed.shardOf(account)),
+                        ClusterException.Archived.class::isInstance,
+                        () -> Futures.then(
+                                listing(result.auction()),
+                                listing -> sift(result, listing, account, placed.shardOf(account)))));
     }
 
     /** Too few validators have the rows to vouch for an account's. One is enough to prove all of them, if they are public. */
-    private CompletableFuture<List<RevealedRow>> sift(CertifiedResult result, Listing listing, String account) {
+    private CompletableFuture<List<RevealedRow>> sift(
+            CertifiedResult result, Listing listing, String account, int shard) {
         if (listing.isConfidential()) {
             throw new ClusterException.Archived();
         }
@@ -442,7 +452,7 @@ public final class Reader {
         return Futures.map(
                 new Revealed(client, result.result().summary(), credential)
                         .rows(
-                                cluster.shardOf(account),
+                                shard,
                                 0,
                                 lots.size() - 1,
                                 lots::get,
@@ -490,7 +500,7 @@ public final class Reader {
                 .show(
                         client,
                         Call.get(Urls.shares(auction, lot) + "?page=" + page),
-                        call -> client.call(validator, shard, call))
+                        call -> client.placements().inShard(shard, auction, () -> client.call(validator, shard, call)))
                 .thenApplyAsync(reply -> {
                     LotShares shares = reply.as(LotShares.class);
                     LotShares.Sealed sealed = shares.sealed();
@@ -537,7 +547,12 @@ public final class Reader {
             SlotPrefixes knownSlots,
             Extent extent,
             Duration patience) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, extent).start(patience);
+        CompletableFuture<FoundEntries> found = client.placements()
+                .inShardOf(
+                        account,
+                        auction,
+                        shard -> new EntrySearch(client, auction, shard, key, knownSlots, extent).start(patience));
+        return auction.placement().isEmpty() ? found : found.exceptionally(FoundEntries::noneAfter);
     }
 
     /**
@@ -561,12 +576,13 @@ public final class Reader {
      * @param after an auction that has ended, and whose end the balances must include
      */
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after) {
-        return funds.ofEveryShard(shard -> balances(exchange, after, shard));
+        return funds.ofEveryShard(
+                exchange, after.map(auction -> "&after=" + auction).orElse(""));
     }
 
     /** The same once the validators have counted every entry that has a receipt by now. */
     public CompletableFuture<List<Balance>> countedBalances(SigningKey exchange) {
-        return funds.ofEveryShard(shard -> funds.balances(exchange, "&" + COUNTED, shard));
+        return funds.ofEveryShard(exchange, "&" + COUNTED);
     }
 
     /** The same for the accounts of one shard. */

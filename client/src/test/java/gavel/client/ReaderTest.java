@@ -108,7 +108,8 @@ class ReaderTest extends OnScriptedCluster {
     @ParameterizedTest
     @ValueSource(longs = {0, 1_000})
     void norWhatTheExchangeSeesHeld(long lie) {
-        servers.script = asked -> asked.reply(new Replies.Balances(List.of(viewOf(asked, lie)), Optional.empty()));
+        servers.script = asked ->
+                asked.reply(new Replies.Balances(Optional.empty(), List.of(viewOf(asked, lie)), Optional.empty()));
         assertThat(reader.balances(KEY, Optional.empty()).join())
                 .singleElement()
                 .satisfies(balance -> assertThat(balance.held().cents()).isBetween(100L, 110L));
@@ -119,7 +120,7 @@ class ReaderTest extends OnScriptedCluster {
         IntStream.rangeClosed(ScriptedCluster.LIARS + 3, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> asked.reply(
                 asked.path().equals(Urls.ACCOUNTS)
-                        ? new Replies.Balances(List.of(viewOf(asked, 1_000)), Optional.empty())
+                        ? new Replies.Balances(Optional.empty(), List.of(viewOf(asked, 1_000)), Optional.empty())
                         : new AccountInfo(viewOf(asked, 1_000), List.of()));
         assertThat(reader.account("anna", KEY).join().balance().held().cents()).isLessThanOrEqualTo(110);
         assertThatThrownBy(reader.balances(KEY, Optional.empty())::join)
@@ -132,7 +133,7 @@ class ReaderTest extends OnScriptedCluster {
         IntStream.rangeClosed(ScriptedCluster.QUORUM, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> {
             Balance view = viewOf(asked, 0).withHeld(new Money(asked.validator() % 2 == 0 ? 100 : 150));
-            asked.replyWithoutQuorum(new Replies.Balances(List.of(view), Optional.empty()));
+            asked.replyWithoutQuorum(new Replies.Balances(Optional.empty(), List.of(view), Optional.empty()));
         };
         Doubt doubt = new Doubt();
         assertThat(reader.despite(doubt).balances(KEY, Optional.empty()).join())

@@ -92,8 +92,11 @@ final class Intake {
             return Optional.empty();
         }
         Optional<Ended> ended = log.ledger().ended(auction);
-        if (ended.isEmpty()) {
+        if (ended.isEmpty() && log.ledger().auction(auction).isEmpty()) {
             return Optional.of(Reason.UNKNOWN_AUCTION);
+        }
+        if (ended.isEmpty() || !log.involves(auction)) {
+            return Optional.of(Reason.WRONG_SHARD);
         }
         return Optional.of(Reason.CANCELLED).filter(_ -> ended.get().stage() == Stage.CANCELLED);
     }
@@ -119,15 +122,15 @@ final class Intake {
                             reply.accept(new Answers(
                                     List.of(),
                                     IntStream.range(0, entries.count())
-                                            .mapToObj(i -> excluded.get(i) ? absent(entries, i) : PENDING)
+                                            .mapToObj(i -> excluded.get(i) ? absent(auction, entries, i) : PENDING)
                                             .toList()));
                         });
     }
 
-    private Answers.Answer absent(Entries entries, int index) {
+    private Answers.Answer absent(Digest auction, Entries entries, int index) {
         boolean elsewhere = log.ledger()
                 .account(entries.key(index))
-                .filter(account -> self.cluster().shardOf(account.name()) != self.shard())
+                .filter(account -> log.ledger().placements().of(auction).shardOf(account.name()) != self.shard())
                 .isPresent();
         return ClientRequest.refusal(elsewhere ? Reason.WRONG_SHARD : Reason.CLOSED);
     }

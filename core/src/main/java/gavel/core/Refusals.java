@@ -154,7 +154,9 @@ final class Refusals {
         AuctionRun run = runs.get(auction);
         if (reason == Reason.UNKNOWN_AUCTION) {
             return Optional.of(Grounds.NONE)
-                    .filter(_ -> run == null && log.ledger().ended(auction).isEmpty());
+                    .filter(_ -> log.ledger().auction(auction).isEmpty()
+                            && run == null
+                            && log.ledger().ended(auction).isEmpty());
         }
         if (run == null || !run.lanes().deposits().objection(entry).equals(Optional.of(reason))) {
             return Optional.empty();

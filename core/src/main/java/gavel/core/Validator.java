@@ -26,6 +26,7 @@ import gavel.core.opening.Opening;
 import gavel.core.opening.Shares;
 import gavel.core.receipt.Sender;
 import gavel.core.recovery.HeldInquiry;
+import gavel.core.recovery.Incarnation;
 import gavel.core.recovery.Recovery;
 import gavel.core.recovery.Whereabouts;
 import gavel.core.refill.CancelledAuctions;
@@ -78,6 +79,7 @@ public final class Validator {
     private final HeapBudget heap;
     private final Refill refill;
     private final CancelledAuctions cancelled;
+    private final Incarnation incarnation;
     private final Whereabouts whereabouts;
     private final Recovery recovery;
     private final HeldInquiry heldInquiry;
@@ -108,7 +110,8 @@ public final class Validator {
         this.heap = new HeapBudget(self, runs.values(), () -> log().keptLots());
         this.log = new ControlLog(self, chain, heap::entriesTaken, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
-        this.whereabouts = new Whereabouts(self);
+        this.incarnation = new Incarnation(self, log.ledger().placements().present());
+        this.whereabouts = new Whereabouts(self, log.ledger().placements().present());
         this.recovery =
                 new Recovery(self, whereabouts, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.heldInquiry = new HeldInquiry(self, recovery);
@@ -390,8 +393,7 @@ public final class Validator {
 
     private List<Replica> replicasWithLines() {
         return Stream.concat(
-                        log.ledger().unsettled().stream()
-                                .map(auction -> run(auction.id()).orElseThrow()),
+                        log.ledger().unsettled().stream().flatMap(auction -> run(auction.id()).stream()),
                         runs.values().stream()
                                 .filter(run -> run.isSettled()
                                         && log.ledger()
@@ -485,9 +487,13 @@ public final class Validator {
     }
 
     private void followLedger() {
+        incarnation.requireCurrent(log.ledger().placements().present());
+        whereabouts.place(log.ledger().placements().present());
         for (Auction auction : log.ledger().unsettled()) {
-            runs.computeIfAbsent(auction.id(), _ -> new AuctionRun(shared, auction))
-                    .follow(auction);
+            if (log.involves(auction.id())) {
+                runs.computeIfAbsent(auction.id(), _ -> new AuctionRun(shared, auction))
+                        .follow(auction);
+            }
         }
         retireRuns();
         List.copyOf(runs.values()).forEach(AuctionRun::advance);

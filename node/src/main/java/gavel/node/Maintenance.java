@@ -59,7 +59,7 @@ public final class Maintenance implements AutoCloseable {
             boolean isNeeded = !settledLater.contains(ended.name())
                     && ledger.hadLines(ended)
                     && ledger.successor().isEmpty();
-            if (!isNeeded && !archive.holds(ended.id())) {
+            if (!isNeeded && ledger.placements().involves(self.shard(), ended.id()) && !archive.holds(ended.id())) {
                 free.add(ended);
             }
         }

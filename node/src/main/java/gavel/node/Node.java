@@ -5,6 +5,7 @@ import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.message.Message;
+import gavel.core.recovery.Incarnation;
 import gavel.core.recovery.Recovery;
 import gavel.core.recovery.Takeover;
 import gavel.crypto.group.Group;
@@ -423,7 +424,7 @@ public final class Node implements AutoCloseable {
         if (stopped.isDone()) {
             return;
         }
-        if (cause instanceof StoreException) {
+        if (isExplained(cause)) {
             log.error("stopped voting: {}", cause.getMessage());
         } else {
             log.error("stopped voting, because of a bug", cause);
@@ -431,7 +432,11 @@ public final class Node implements AutoCloseable {
         stopped.completeExceptionally(cause);
     }
 
+    private static boolean isExplained(Throwable cause) {
+        return cause instanceof StoreException || cause instanceof Incarnation.Ended;
+    }
+
     private static String reason(Throwable cause) {
-        return cause instanceof StoreException ? String.valueOf(cause.getMessage()) : cause.toString();
+        return isExplained(cause) ? String.valueOf(cause.getMessage()) : cause.toString();
     }
 }

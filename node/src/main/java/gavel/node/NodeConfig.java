@@ -101,11 +101,20 @@ public record NodeConfig(
 
     /** Which of the cluster's processes this is. */
     public Peer peerIn(Cluster members, KeyFolder identity) {
-        if (shard >= members.shards()) {
-            throw new IllegalArgumentException(
-                    "the config names shard %d, and the cluster's last is %d".formatted(shard, members.shards() - 1));
+        // A spare has the addresses of an added shard from its log.
+        if (endpoint.isEmpty()) {
+            requireShard(members, shard);
         }
         return new Peer(identity.validatorIn(members.roster()), shard);
+    }
+
+    public static void requireShard(Cluster members, int shard) {
+        int last = members.roster().addressedShards() - 1;
+        if (shard > last) {
+            throw new IllegalArgumentException(
+                    "the config names shard %d, and the cluster's last is %d. 'gavel validator accept' adds a placement's shards to the cluster file"
+                            .formatted(shard, last));
+        }
     }
 
     private static HostAndPort hostAndPort(String text) {

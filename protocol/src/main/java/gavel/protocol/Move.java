@@ -10,6 +10,7 @@ import java.util.Arrays;
 /** A validator's own word that its process in a shard has changed machines for the {@code count}th time. */
 public record Move(int validator, int shard, int count, Address address, Signature signature) {
     private static final Domain SIGNED = new Domain("move");
+    private static final Domain IN_ADDED_SHARD = new Domain("move-in-added-shard");
 
     public static Move sign(Cluster cluster, int validator, int shard, int count, Address address, SigningKey key) {
         return new Move(validator, shard, count, address, key.sign(signed(cluster, validator, shard, count, address)));
@@ -27,6 +28,8 @@ public record Move(int validator, int shard, int count, Address address, Signatu
     }
 
     private static Digest signed(Cluster cluster, int validator, int shard, int count, Address address) {
-        return SIGNED.hash(cluster.id(), validator, shard, count, address);
+        int since = cluster.addressesSince(shard);
+        Digest move = SIGNED.hash(cluster.id(), validator, shard, count, address);
+        return since == 0 ? move : IN_ADDED_SHARD.hash(move, since);
     }
 }

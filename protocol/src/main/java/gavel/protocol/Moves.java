@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * so the news can be taken from anybody. Thread-safe.
  */
 public final class Moves {
-    private final Cluster cluster;
+    private volatile Cluster cluster;
     private final NavigableMap<Integer, Move> latest = new ConcurrentSkipListMap<>();
 
     public Moves(Cluster cluster) {
@@ -21,7 +21,8 @@ public final class Moves {
     /** Takes those that are news, and returns them. It stops at a forgery, since only a liar would pass one on. */
     public synchronized List<Move> learn(List<Move> offered) {
         List<Move> news = new ArrayList<>();
-        for (Move move : offered.subList(0, Math.min(offered.size(), cluster.size() * cluster.shards()))) {
+        for (Move move : offered.subList(
+                0, Math.min(offered.size(), cluster.size() * cluster.roster().addressedShards()))) {
             if (isNews(move)) {
                 if (!cluster.identity(move.validator()).verify(move.signed(cluster), move.signature())) {
                     break;
@@ -31,6 +32,18 @@ public final class Moves {
             }
         }
         return news;
+    }
+
+    /** Takes the addresses of the shards that a verified placement has added. Moves from before then no longer count. */
+    public synchronized void learn(Placement placement) {
+        Cluster before = cluster;
+        cluster = before.under(placement);
+        latest.values().removeIf(move -> cluster.addressesSince(move.shard()) != before.addressesSince(move.shard()));
+    }
+
+    /** Under the placement that it learnt last. */
+    public Cluster cluster() {
+        return cluster;
     }
 
     /** The latest move of each process that has made any. */
@@ -58,7 +71,7 @@ public final class Moves {
     private boolean isNews(Move move) {
         return cluster.has(move.validator())
                 && move.shard() >= 0
-                && move.shard() < cluster.shards()
+                && move.shard() < cluster.roster().addressedShards()
                 && of(move.validator(), move.shard()).map(move::outranks).orElse(true);
     }
 

@@ -4,13 +4,17 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What the organisations agree on before the key ceremony.
  *
- * @param epoch 1 at first, and one more with each change of members, key or shard count
+ * @param epoch 1 at first, and one more with each change of members or key
+ * @param shards how many it starts with. A {@link Placement} changes that
  * @param threshold the quorum size q, which stores a bid, records a close and opens
  * @param edition the rules that its log starts with, absent from every roster up to 4.0.0. Read it with {@link #rules}
  * @param predecessor the one cluster whose accounts this one can take over. A first epoch has none, and nor has a roster
@@ -41,6 +45,8 @@ public record Roster(
 
     /** Where one process listens. */
     public record Endpoint(String host, int peerPort, int apiPort) {
+        private static final Pattern TEXT = Pattern.compile("\\[?(.+?)]?:([0-9]{1,5}):([0-9]{1,5})");
+
         public Endpoint {
             if (!host.matches("[A-Za-z0-9._:-]{1,253}")) {
                 throw new IllegalArgumentException("a host is a DNS name or an IP address");
@@ -48,6 +54,14 @@ public record Roster(
             if (Math.min(peerPort, apiPort) < 1 || Math.max(peerPort, apiPort) > 65_535) {
                 throw new IllegalArgumentException("a port of " + host + " is not from 1 to 65535");
             }
+        }
+
+        public static Endpoint parse(String text) {
+            Matcher parts = TEXT.matcher(text);
+            if (!parts.matches()) {
+                throw new IllegalArgumentException("an endpoint is HOST:PEER_PORT:API_PORT, not " + text);
+            }
+            return new Endpoint(parts.group(1), Integer.parseInt(parts.group(2)), Integer.parseInt(parts.group(3)));
         }
 
         /** The host as it is written before a port, which puts an IPv6 address in brackets. */
@@ -64,7 +78,7 @@ public record Roster(
      * One organisation.
      *
      * @param tlsPin the SHA-256 of its TLS public key (SubjectPublicKeyInfo)
-     * @param endpoints one for each shard
+     * @param endpoints one for each shard, also for those that were added or taken away later
      */
     public record Member(String name, VerifyingKey identity, Digest tlsPin, List<Endpoint> endpoints) {
         public Member {
@@ -89,9 +103,7 @@ public record Roster(
             throw new IllegalArgumentException("the threshold for " + n + " validators is from " + (n / 2 + 1) + " to "
                     + n + ", not " + threshold);
         }
-        if (shards < 1 || shards > MAX_SHARDS) {
-            throw new IllegalArgumentException("a cluster has 1 to " + MAX_SHARDS + " shards, not " + shards);
-        }
+        Placement.requireShards(shards);
         if (accountsFrom.isPresent() && (accountsFrom.get() != 1 || shards == 1)) {
             throw new IllegalArgumentException("only the first of several shards can be without accounts");
         }
@@ -109,9 +121,10 @@ public record Roster(
             throw new IllegalArgumentException("two validators have the same key");
         }
         for (Member member : members) {
-            if (member.endpoints().size() != shards) {
+            int addressed = Math.clamp(members.getFirst().endpoints().size(), shards, MAX_SHARDS);
+            if (member.endpoints().size() != addressed) {
                 throw new IllegalArgumentException(
-                        member.name() + " needs one endpoint for each of " + shards + " shards");
+                        member.name() + " needs one endpoint for each of " + addressed + " shards");
             }
         }
     }
@@ -133,7 +146,7 @@ public record Roster(
                 exchange,
                 Edition.NEWEST.field(),
                 predecessor,
-                shards >= MANY_SHARDS ? Optional.of(1) : Optional.empty(),
+                accountsFrom(shards),
                 members);
     }
 
@@ -161,6 +174,32 @@ public record Roster(
     /** The same cluster's, if only the members' addresses differ. */
     public Roster withMembers(List<Member> moved) {
         return new Roster(name, epoch, threshold, shards, exchange, edition, predecessor, accountsFrom, moved);
+    }
+
+    /** How many shards it has addresses for. */
+    public int addressedShards() {
+        return members.getFirst().endpoints().size();
+    }
+
+    /** The same with these addresses for a shard that it has, or for the next. */
+    Roster withShard(int shard, List<Endpoint> endpoints) {
+        if (shard > addressedShards() || endpoints.size() != members.size()) {
+            throw new IllegalArgumentException("shard " + Math.min(shard, addressedShards()) + " lacks addresses");
+        }
+        List<Member> moved = new ArrayList<>();
+        for (Member member : members) {
+            List<Endpoint> own = new ArrayList<>(member.endpoints());
+            if (shard < own.size()) {
+                own.remove(shard);
+            }
+            own.add(shard, endpoints.get(moved.size()));
+            moved.add(new Member(member.name(), member.identity(), member.tlsPin(), own));
+        }
+        return withMembers(moved);
+    }
+
+    static Optional<Integer> accountsFrom(int shards) {
+        return shards >= MANY_SHARDS ? Optional.of(1) : Optional.empty();
     }
 
     public Edition rules() {

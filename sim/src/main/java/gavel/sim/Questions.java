@@ -53,7 +53,9 @@ final class Questions {
                     .results()
                     .pages(auction, 0, 0, sale.listing().lots().size() - 1, Results.MAX_PAGES);
             var _ = validator.results().fates(auction, slots);
-            validator.otherShards().search(auction, slots, _ -> {});
+            validator
+                    .otherShards()
+                    .search(auction, ledger.placements().of(auction).shards(), slots, _ -> {});
         }
     }
 }

@@ -106,6 +106,9 @@ record OrderItems(SignedDay day) {
                                         DETAIL,
                                         root.threshold() + " of " + root.keys().size()));
             case Instruction.TwoSignatures(boolean needed) -> detail(needed ? "needed" : "not needed");
+            case Instruction.Place(var it) ->
+                detail("placement %d: shards %d, pinned accounts %d"
+                        .formatted(it.number(), it.shards(), it.pins().size()));
             case Instruction.Drop _ -> detail("ends a command's earlier attempts, and changes nothing else");
             case Instruction.HandOver order -> cluster("to", order.roster());
             case Instruction.HandOverV1 order ->

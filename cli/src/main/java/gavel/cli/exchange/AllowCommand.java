@@ -3,6 +3,7 @@ package gavel.cli.exchange;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
+import gavel.client.Futures;
 import gavel.core.lane.ShardLimits;
 import gavel.core.room.KeptRoom;
 import gavel.protocol.Cluster;
@@ -43,11 +44,13 @@ final class AllowCommand extends ExchangeAction {
                 "the allowances of %s. Every other account may send %,d bids.%s",
                 Words.count(rows.size(), "account"),
                 EntryAllowances.DEFAULT,
-                shortfall(client, new EntryAllowances(client.cluster(), rows)));
+                shortfall(
+                        client,
+                        new EntryAllowances(Futures.await(client.placements().lookAgain()), rows)));
         return order(client, new Instruction.Allow(rows), "Set " + what, "Already set: " + what);
     }
 
-    private static int count(String text) {
+    static int count(String text) {
         if (!text.matches("[0-9]{1,9}")) {
             throw new IllegalArgumentException("write a whole number of up to nine digits, with no separators");
         }

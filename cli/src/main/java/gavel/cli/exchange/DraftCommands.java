@@ -62,6 +62,8 @@ final class DraftCommands {
                                 .formatted(root.threshold(), root.keys().size());
             case Instruction.TwoSignatures(boolean needed) ->
                 "Ask for %s on a payout or a trader's new key.".formatted(needed ? "two signatures" : "one signature");
+            case Instruction.Place(var placement) ->
+                PlacementOrders.describe(placement) + ". Order it for the auctions that are listed afterwards.";
             case Instruction.HandOver(var roster, var key) ->
                 "End this cluster's log, and hand every account over to cluster " + new Cluster(roster, key).id() + ".";
             case null, default -> throw new IllegalArgumentException("no command drafts an order of this kind");

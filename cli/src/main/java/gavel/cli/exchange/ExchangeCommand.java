@@ -45,6 +45,8 @@ import picocli.CommandLine.Parameters;
             DraftCommands.Show.class,
             DraftCommands.Sign.class,
             DraftCommands.Send.class,
+            PlacementOrders.DrawUp.class,
+            PlacementOrders.Place.class,
             HandOverCommand.class,
             RecallCommand.class,
         })

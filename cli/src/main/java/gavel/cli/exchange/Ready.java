@@ -59,7 +59,7 @@ final class Ready extends ClusterAction {
 
     @Override
     protected Exit run(Client client) {
-        Cluster cluster = client.cluster();
+        Cluster cluster = Futures.await(client.placements().lookAgain());
         var successor = client.reader().successor();
         var awaitsInheritance = client.reader().awaitsInheritance();
         List<CompletableFuture<Heard>> asked = new ArrayList<>();

@@ -15,8 +15,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +28,6 @@ import picocli.CommandLine.Parameters;
         footer = "  gavel validator init /etc/gavel --name nordnet --endpoint gavel.nordnet.example:7400:7443 \\%n"
                 + "      --data /var/lib/gavel")
 final class Init extends Action {
-    private static final Pattern ENDPOINT = Pattern.compile("\\[?(.+?)]?:([0-9]{1,5}):([0-9]{1,5})");
 
     record Made(Path member, Digest fingerprint, Path keys, List<Path> configs) {}
 
@@ -56,7 +53,8 @@ final class Init extends Action {
     @Override
     protected Exit run() throws IOException {
         Names.check("validator", name);
-        List<Roster.Endpoint> parsed = endpoints.stream().map(Init::endpoint).toList();
+        List<Roster.Endpoint> parsed =
+                endpoints.stream().map(Roster.Endpoint::parse).toList();
         Path keysPath = keys == null ? Path.of("keys") : keys.toAbsolutePath();
         Path dataPath = data == null ? Path.of("data") : data.toAbsolutePath();
         Path memberFile = folder.resolve(name + ".member.json");
@@ -92,13 +90,5 @@ final class Init extends Action {
 
     private Path configFile(int shard) {
         return folder.resolve("validator-" + shard + ".json");
-    }
-
-    private static Roster.Endpoint endpoint(String text) {
-        Matcher parts = ENDPOINT.matcher(text);
-        if (!parts.matches()) {
-            throw new IllegalArgumentException("an endpoint is HOST:PEER_PORT:API_PORT, not " + text);
-        }
-        return new Roster.Endpoint(parts.group(1), Integer.parseInt(parts.group(2)), Integer.parseInt(parts.group(3)));
     }
 }

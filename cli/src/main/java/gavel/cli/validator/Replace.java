@@ -42,6 +42,7 @@ final class Replace extends Action {
             throw new IllegalArgumentException("this config is shard %d's, and not %d's".formatted(own.shard(), shard));
         }
         Cluster cluster = ClusterFile.read(own.cluster());
+        NodeConfig.requireShard(cluster, own.shard());
         Peer peer = own.peerIn(cluster, KeyFolder.open(own.keys()));
         Roster.Endpoint old = Probe.moves(cluster, peer.shard()).endpoint(peer.validator(), peer.shard());
         boolean answers = Probe.health(cluster, peer, old).isPresent();

@@ -145,7 +145,6 @@ final class PaperCluster {
     private Extract extract(RollQuestion question, long now) {
         Optional<Own> own = question.signed()
                 .flatMap(signed -> Own.of(
-                        cluster,
                         0,
                         ledger,
                         ledger.unsettled().stream()

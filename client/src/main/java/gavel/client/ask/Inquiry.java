@@ -50,6 +50,8 @@ public final class Inquiry<T> {
     /** Validators that disagree are usually a block of the log apart, and agree a moment later. */
     private static final int ROUNDS = 5;
 
+    private static final int MISDIRECTED = 421;
+
     /**
      * A validator that says "not yet" is asked again in its turn, because a crowd that moved on at every poll would
      * spend the opening's processors on handshakes. It may be lying, so every so often one is dropped for another.
@@ -68,7 +70,9 @@ public final class Inquiry<T> {
     /** What a refusal claims. */
     private record Refusal(int status, String detail) {
         ClusterException explain() {
-            return new ClusterException(true, status == HttpURLConnection.HTTP_UNAUTHORIZED, detail);
+            return status == MISDIRECTED
+                    ? new ClusterException.WrongShard(detail)
+                    : new ClusterException(true, status == HttpURLConnection.HTTP_UNAUTHORIZED, detail);
         }
 
         ClusterException explainWithoutQuorum() {
@@ -291,7 +295,7 @@ public final class Inquiry<T> {
             result.complete(List.copyOf(most(round.answers)));
         } else if ((takesDoubt || hopeless) && unsure.isPresent()) {
             result.completeExceptionally(unsure.get().explainWithoutQuorum());
-        } else if (hopeless && round.archived >= overlap) {
+        } else if (hopeless && (round.archived >= overlap || isTakenAway())) {
             result.completeExceptionally(new ClusterException.Archived());
         } else if (links.isClosed()
                 || (hopeless
@@ -308,6 +312,11 @@ public final class Inquiry<T> {
                 advance();
             });
         }
+    }
+
+    /** Its auctions were archived first, and its processes need not run. */
+    private boolean isTakenAway() {
+        return shard >= client.cluster().shards() && round.heard < overlap;
     }
 
     private void widenIfLate() {

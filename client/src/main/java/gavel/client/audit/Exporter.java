@@ -4,6 +4,7 @@ import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
 import gavel.client.Futures;
+import gavel.client.Placements;
 import gavel.client.read.AuditReader;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
@@ -48,6 +49,7 @@ public final class Exporter {
     private static final int THREADS = Runtime.getRuntime().availableProcessors() + 4;
 
     private final Cluster cluster;
+    private final Placements placements;
     private final AuditReader archive;
     private final Credential credential;
     private final Export export;
@@ -56,6 +58,7 @@ public final class Exporter {
 
     private Exporter(Client client, Credential credential, Export export, Progress progress, Executor threads) {
         this.cluster = client.cluster();
+        this.placements = client.placements();
         this.archive = client.auditReader();
         this.credential = credential;
         this.export = export;
@@ -103,7 +106,9 @@ public final class Exporter {
                         ChunkId.covering(Optional.empty(), reserves.size()),
                         id -> Run.ofReserves(auction, id, reserves),
                         Progress.NONE));
-        for (int shard = 0; shard < cluster.shards(); shard++) {
+        // The log has proved it, and the client may lack its shards' addresses.
+        placements.recall(day.cluster().placement());
+        for (int shard = 0; shard < day.cluster().shards(); shard++) {
             copyShard(day, shard);
         }
         export.write(Export.BALANCES, balances(day).stream().toList());

@@ -46,7 +46,7 @@ record Settled(
         Result result = auction.result().orElseThrow().result();
         Fault.unless(
                 result.lots().size() == auction.listing().lots().size()
-                        && result.revealed().size() == cluster.shards(),
+                        && result.revealed().size() == auction.cluster().shards(),
                 Finding.Kind.WINNER,
                 "the result has the wrong number of lots or shards");
         Optional<Checkpoint> after = stretch.end();
@@ -54,7 +54,7 @@ record Settled(
                 history.base().map(base -> base.checkpoint().statement()),
                 after.map(Checkpoint::statement),
                 history.blocks().stream().anyMatch(block -> block.commit().provesListed(cluster, id)));
-        return new Settled(cluster, auction, result, result.summary(), after, basis, stretch);
+        return new Settled(auction.cluster(), auction, result, result.summary(), after, basis, stretch);
     }
 
     Digest id() {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -28,13 +29,13 @@ public final class OutageEntries {
     private static final String NOT_SENT = "not sent: an earlier release held it back in an outage";
 
     private final Digest auction;
-    private final int shard;
+    private final IntSupplier shard;
     private final BooleanSupplier hasMarks;
     private final Set<Digest> seen = new HashSet<>();
     private final Map<Digest, Fact.Sealed> open = new LinkedHashMap<>();
 
     /** The supplier says whether a mark names a bid in the listing. */
-    public OutageEntries(Digest auction, int shard, BooleanSupplier hasMarks) {
+    public OutageEntries(Digest auction, IntSupplier shard, BooleanSupplier hasMarks) {
         this.auction = auction;
         this.shard = shard;
         this.hasMarks = hasMarks;
@@ -101,7 +102,7 @@ public final class OutageEntries {
     }
 
     private Digest slot(Fact.Sealed own) {
-        return own.entry().slot(auction, shard, 0);
+        return own.entry().slot(auction, shard.getAsInt(), 0);
     }
 
     private Line line(Fact.Sealed own) {

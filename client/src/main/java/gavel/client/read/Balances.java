@@ -1,6 +1,7 @@
 package gavel.client.read;
 
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.ask.Figures;
@@ -8,6 +9,7 @@ import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.net.Call;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.api.AccountInfo;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,45 +28,60 @@ public record Balances(Client client, Optional<Doubt> doubt) {
     public CompletableFuture<AccountInfo> account(String account, SigningKey key, String query) {
         Call call = Call.get(Urls.account(Names.check("account", account)) + query);
         return Futures.map(
-                client.withPass(
-                        call,
-                        key,
-                        signed -> ask(client.cluster().shardOf(account), signed, AccountInfo.class)
-                                .until(views ->
-                                        held(views, AccountInfo::balance).isBetweenHonestViews())
-                                .makingDo()
-                                .agreed(info -> withHeld(info, Money.ZERO))),
+                client.placements()
+                        .following(placed -> client.withPass(
+                                call,
+                                key,
+                                signed -> ask(placed.shardOf(account), signed, AccountInfo.class)
+                                        .until(views -> held(views, AccountInfo::balance)
+                                                .isBetweenHonestViews())
+                                        .makingDo()
+                                        .agreed(info -> withHeld(info, Money.ZERO)))),
                 views -> withHeld(
                         views.getFirst(), held(views, AccountInfo::balance).reached()));
     }
 
-    public CompletableFuture<List<Balance>> ofEveryShard(IntFunction<CompletableFuture<List<Balance>>> read) {
-        List<CompletableFuture<List<Balance>>> shards =
-                IntStream.range(0, client.cluster().shards()).mapToObj(read).toList();
-        return Futures.map(
-                Futures.all(shards), all -> all.stream().flatMap(List::stream).toList());
+    public CompletableFuture<List<Balance>> ofEveryShard(SigningKey exchange, String query) {
+        return client.placements()
+                .following(placed -> Futures.map(
+                        Futures.all(IntStream.range(0, placed.shards())
+                                .mapToObj(shard -> balances(exchange, query, placed, shard))
+                                .toList()),
+                        all -> all.stream().flatMap(List::stream).toList()));
     }
 
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, String query, int shard) {
+        return client.placements().following(placed -> balances(exchange, query, placed, shard));
+    }
+
+    /** Pages under different placements would miss some accounts, and have others twice. */
+    private CompletableFuture<List<Balance>> balances(SigningKey exchange, String query, Cluster placed, int shard) {
         return Paging.list(
                 from -> client.withPass(
-                        Call.get(Urls.ACCOUNTS + "?from=" + from + query), exchange, call -> balances(shard, call)),
+                        Call.get(Urls.ACCOUNTS + "?from=" + from + query),
+                        exchange,
+                        call -> balances(placed, shard, call)),
                 Replies.Balances::balances,
                 Replies.Balances::next);
     }
 
-    private CompletableFuture<Replies.Balances> balances(int shard, Call call) {
+    private CompletableFuture<Replies.Balances> balances(Cluster placed, int shard, Call call) {
         CompletableFuture<List<Replies.Balances>> agreed = ask(shard, call, Replies.Balances.class)
                 .until(pages -> held(pages).allMatch(Figures::isBetweenHonestViews))
                 .agreed(page -> new Replies.Balances(
+                        page.placement(),
                         page.balances().stream()
                                 .map(balance -> balance.withHeld(Money.ZERO))
                                 .toList(),
                         page.next()));
         return Futures.map(agreed, pages -> {
             Replies.Balances first = pages.getFirst();
+            if (!first.placement().equals(placed.placementId())) {
+                throw new ClusterException.WrongShard("the accounts' shards changed during the read; ask again");
+            }
             List<Figures<Money>> held = held(pages).toList();
             return new Replies.Balances(
+                    first.placement(),
                     IntStream.range(0, held.size())
                             .mapToObj(i ->
                                     first.balances().get(i).withHeld(held.get(i).reached()))

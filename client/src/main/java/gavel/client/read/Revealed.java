@@ -87,9 +87,8 @@ public record Revealed(Client client, Summary trusted, Credential credential) {
     }
 
     /** No page can prove to one account that it has no row there, so this takes the word of 2q - n validators. */
-    public CompletableFuture<List<RevealedRow>> ofAccount(String account) {
+    public CompletableFuture<List<RevealedRow>> ofAccount(String account, int shard) {
         List<RevealedRow> rows = new ArrayList<>();
-        int shard = client.cluster().shardOf(account);
         String url = Urls.accountRows(trusted.auction(), account);
         return Futures.map(
                 Paging.each(
@@ -116,15 +115,21 @@ public record Revealed(Client client, Summary trusted, Credential credential) {
 
     /** For slots that are known to be this shard's. */
     public CompletableFuture<List<Fate>> fates(int shard, List<Digest> slots) {
-        return Paging.inRuns(
-                slots.size(),
-                QUESTIONS_AT_ONCE * Limits.SLOTS,
-                (from, to) -> Futures.map(
-                        Futures.all(slots.subList(from, to).stream()
-                                .gather(Gatherers.windowFixed(Limits.SLOTS))
-                                .map(some -> someFates(shard, some))
-                                .toList()),
-                        answers -> answers.stream().flatMap(List::stream).toList()));
+        return client.placements()
+                .inShard(
+                        shard,
+                        trusted.auction(),
+                        () -> Paging.inRuns(
+                                slots.size(),
+                                QUESTIONS_AT_ONCE * Limits.SLOTS,
+                                (from, to) -> Futures.map(
+                                        Futures.all(slots.subList(from, to).stream()
+                                                .gather(Gatherers.windowFixed(Limits.SLOTS))
+                                                .map(some -> someFates(shard, some))
+                                                .toList()),
+                                        answers -> answers.stream()
+                                                .flatMap(List::stream)
+                                                .toList())));
     }
 
     /** A slot does not show its shard, so one that the likely shard lacks is looked for in each other. */
@@ -215,7 +220,11 @@ public record Revealed(Client client, Summary trusted, Credential credential) {
     public CompletableFuture<Replies.Pages> pages(int shard, Replies.Place from, int lastLot) {
         String url = "%s?lot=%d&page=%d&lastLot=%d"
                 .formatted(Urls.rows(trusted.auction()), from.lot(), from.page(), lastLot);
-        return credential.show(client, Call.get(url), call -> pages(call, shard, from, lastLot));
+        return client.placements()
+                .inShard(
+                        shard,
+                        trusted.auction(),
+                        () -> credential.show(client, Call.get(url), call -> pages(call, shard, from, lastLot)));
     }
 
     private CompletableFuture<Replies.Pages> pages(Call call, int shard, Replies.Place from, int lastLot) {

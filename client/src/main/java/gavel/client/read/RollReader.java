@@ -91,7 +91,8 @@ public final class RollReader {
     public CompletableFuture<Optional<Schedule>> schedule() {
         return new Asking(0, Optional.empty())
                 .start()
-                .thenApply(answer -> answer.map(it -> it.extract().schedule()));
+                .thenCompose(answer -> placementIn(answer.map(Answer::extract))
+                        .thenApply(_ -> answer.map(it -> it.extract().schedule())));
     }
 
     /** The open auctions of the latest extract that had any. */
@@ -107,7 +108,23 @@ public final class RollReader {
 
     /** An extract from after this call, with all that the key may read. */
     public CompletableFuture<Optional<Answer>> read(Holder holder) {
-        return new Asking(cluster.shardOf(holder.account()), Optional.of(holder)).start();
+        int shard = client.cluster().shardOf(holder.account());
+        return new Asking(shard, Optional.of(holder))
+                .start()
+                .thenCompose(answer -> placementIn(answer.map(Answer::extract)).thenCompose(placed -> {
+                    if (placed.shardOf(holder.account()) == shard) {
+                        return CompletableFuture.completedFuture(answer);
+                    }
+                    restUntilNs = System.nanoTime();
+                    return read(holder);
+                }));
+    }
+
+    /** The latest that is known once it has fetched this extract's. It does not fail. */
+    CompletableFuture<Cluster> placementIn(Optional<Extract> extract) {
+        return client.placements()
+                .named(extract.flatMap(it -> it.schedule().placement()))
+                .handle((_, _) -> client.cluster());
     }
 
     RollQuestion question(int validator, Optional<Holder> holder) {

@@ -6,6 +6,7 @@ import gavel.client.clock.Moment;
 import gavel.client.net.Call;
 import gavel.client.net.Link;
 import gavel.client.net.Links;
+import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
@@ -71,12 +72,13 @@ public final class Watch implements AutoCloseable {
     }
 
     private final Client client;
-    private final int shard;
-    private final Links links;
+    private final Loop loop;
     private final boolean prompt;
     private final Keeper keeper;
 
     // These belong to the loop.
+    private int shard;
+    private Links links;
     private final Set<Integer> left = new HashSet<>();
     private @Nullable Feed feed;
     private Duration pause = Duration.ZERO;
@@ -91,13 +93,14 @@ public final class Watch implements AutoCloseable {
         this.client = client;
         this.shard = shard;
         this.links = client.links(shard);
+        this.loop = links.loop();
         this.prompt = prompt;
         this.keeper = keeper;
     }
 
     public Watch start() {
         var _ = CompletableFuture.supplyAsync(keeper::holder, Thread::startVirtualThread)
-                .whenCompleteAsync((holder, _) -> begin(holder), links.loop());
+                .whenCompleteAsync((holder, _) -> begin(holder), loop);
         return this;
     }
 
@@ -133,10 +136,15 @@ public final class Watch implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        links.loop().execute(() -> Optional.ofNullable(feed).ifPresent(Feed::leave));
+        loop.execute(() -> Optional.ofNullable(feed).ifPresent(Feed::leave));
     }
 
     private void begin(RollReader.@Nullable Holder holder) {
+        if (holder != null && client.cluster().shardOf(holder.account()) != shard) {
+            shard = client.cluster().shardOf(holder.account());
+            links = client.links(shard);
+            left.clear();
+        }
         if (closed || links.isClosed()) {
             return;
         } else if (holder == null || links.routes().isSlow()) {
@@ -146,6 +154,10 @@ public final class Watch implements AutoCloseable {
         // A client that has left so many may have left only honest ones in a bad moment.
         if (left.size() > client.cluster().size() - client.cluster().quorum()) {
             left.clear();
+            if (shard != 0) {
+                // Its shard may have been taken away.
+                var _ = client.placements().lookAgain();
+            }
         }
         int validator = links.preference().stream()
                 .filter(it -> !left.contains(it))
@@ -159,7 +171,7 @@ public final class Watch implements AutoCloseable {
     private void beginLater() {
         pause = Duration.ofNanos(Math.clamp(
                 2 * pause.toNanos(), PROMPT.toNanos(), (prompt ? LONGEST_PROMPT_PAUSE : LONGEST_PAUSE).toNanos()));
-        var _ = links.loop().after(links.random().nextLong(pause.toNanos()), () -> {
+        var _ = loop.after(links.random().nextLong(pause.toNanos()), () -> {
             var _ = start();
         });
     }
@@ -167,6 +179,7 @@ public final class Watch implements AutoCloseable {
     /** One validator's extracts for one question. */
     private final class Feed {
         private final int validator;
+        private final int shard = Watch.this.shard;
         private final Moment asked = Moment.now();
         private final RollQuestion question;
         private final RollReader.Holder holder;
@@ -216,7 +229,7 @@ public final class Watch implements AutoCloseable {
             if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
-                var _ = links.loop().after(LOOK.toNanos(), this::look);
+                var _ = loop.after(LOOK.toNanos(), this::look);
             }
         }
 
@@ -241,12 +254,15 @@ public final class Watch implements AutoCloseable {
                             pause = Duration.ZERO;
                         }
                     },
-                    links.loop());
+                    loop);
         }
 
         private void check(Reply reply, Moment came) {
             waiting.decrementAndGet();
             Extract extract = client.rolls().verify(shard, moved, reply).join();
+            if (client.rolls().placementIn(Optional.of(extract)).join().shardOf(holder.account()) != shard) {
+                throw new CancellationException("the account has moved");
+            }
             long passedNs = extract.certificate().stampNs(client.cluster());
             long sentNs = passedNs - came.stopwatchNs();
             if (aheadNs.isEmpty()) {

@@ -75,6 +75,10 @@ final class Catalogue {
         return Objects.requireNonNull(auctions.get(id));
     }
 
+    synchronized Optional<AuctionInfo> heard(Digest id) {
+        return Optional.ofNullable(auctions.get(id));
+    }
+
     /** Whether a mark names a bid in the listing. That is taken to be so of one that has not been heard of. */
     synchronized boolean hasMarks(Digest id) {
         catchUp();

@@ -52,7 +52,7 @@ final class Command {
         List<Digest> slots(OwnAuction auction) {
             return Stream.concat(
                             sealed.stream().map(word -> word.slot),
-                            commit.map(it -> it.slot(auction.id, auction.trader.shard, 0)).stream())
+                            commit.map(it -> it.slot(auction.id, auction.shard(), 0)).stream())
                     .toList();
         }
     }

@@ -59,7 +59,7 @@ record Committing(OwnAuction auction, List<Word> members, Progress progress, Dur
 
     private Sent sendCommit(Entries commit) {
         Fate fate = auction.sender.sendOnce(commit, Progress.NONE, patience).getFirst();
-        Digest slot = commit.slot(auction.id, auction.trader.shard, 0);
+        Digest slot = commit.slot(auction.id, auction.shard(), 0);
         Fact found = new Fact.Found(commit, "", Optional.empty(), false);
         if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
             learn(found, new Fact.Receipts(receipt.next(), List.of(new Fact.Leaf(slot, receipt.path()))));

@@ -124,7 +124,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         Entries news = shown.extract().newsIn(auction.id());
         return Optional.of(FoundEntries.of(
                 auction.id(),
-                trader.shard,
+                trader.homes.in(auction.id()),
                 holding.keys(),
                 news,
                 news.count() == 0 ? SlotPrefixes.NONE : knownSlots(),
@@ -153,7 +153,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                 .lookUp(
                         inDoubt -> {
                             Set<Digest> certified = IntStream.range(0, inDoubt.isEmpty() ? 0 : all.count())
-                                    .mapToObj(i -> all.slot(auction.id(), trader.shard, i))
+                                    .mapToObj(i -> all.slot(auction.id(), trader.homes.in(auction.id()), i))
                                     .collect(Collectors.toSet());
                             return notUnderWay(inDoubt).stream()
                                     .filter(word -> certified.contains(word.slot))
@@ -233,7 +233,8 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         SlotPrefixes others = knownSlots().minus(SlotPrefixes.of(unshared));
         Entries held = trader.keys.withAny(
                 key -> entries(key, others, Extent.without(omission)).complete().entries());
-        IntStream.range(0, held.count()).forEach(i -> unshared.remove(held.slot(auction.id(), trader.shard, i)));
+        IntStream.range(0, held.count())
+                .forEach(i -> unshared.remove(held.slot(auction.id(), trader.homes.in(auction.id()), i)));
         return inDoubt.stream().filter(word -> !unshared.contains(word.slot)).toList();
     }
 

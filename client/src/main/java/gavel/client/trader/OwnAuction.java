@@ -37,8 +37,12 @@ final class OwnAuction {
         this.trader = trader;
         this.id = id;
         this.store = trader.stores.of(id);
-        this.sender = new Sender(trader.stores, store, () -> trader.client.bidding(id, info().closeNs(), trader.shard));
+        this.sender = new Sender(trader.stores, store, () -> trader.client.bidding(id, info().closeNs(), shard()));
         this.survey = new Survey(trader, id);
+    }
+
+    int shard() {
+        return trader.homes.in(id);
     }
 
     AuctionInfo info() {

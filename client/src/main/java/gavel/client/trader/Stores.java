@@ -21,16 +21,16 @@ import java.util.function.Supplier;
  */
 final class Stores {
     private final AccountFolder folder;
-    private final int shard;
+    private final Homes homes;
     private final Catalogue catalogue;
     private final PerListing<Store> stores = new PerListing<>(Store::new);
     private final FolderLock lock;
     private long looks;
 
-    Stores(AccountFolder folder, int shard, Catalogue catalogue) {
+    Stores(AccountFolder folder, Homes homes, Catalogue catalogue) {
         this.catalogue = catalogue;
         this.folder = folder;
-        this.shard = shard;
+        this.homes = homes;
         this.lock = new FolderLock(folder.auctions());
     }
 
@@ -91,8 +91,8 @@ final class Stores {
             this.outbox = new Journal(path.resolve("outbox"));
             this.cache = new Journal(path.resolve("cache"));
             this.shortcut = new Shortcut(path.resolve("shortcut"), outbox, cache);
-            this.words = new Words(auction, shard);
-            this.outageEntries = new OutageEntries(auction, shard, () -> catalogue.hasMarks(auction));
+            this.words = new Words(auction, () -> homes.in(auction));
+            this.outageEntries = new OutageEntries(auction, () -> homes.in(auction), () -> catalogue.hasMarks(auction));
         }
 
         /** Only inside a look. */
@@ -175,7 +175,8 @@ final class Stores {
         /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. Returns whether that was worth it. */
         boolean cutShortAt(long revision, List<Fact.Tie> ties, Set<Digest> buried) {
             words().keepTies(revision, ties);
-            return shortcut.write(revision, buried, entry -> entry.slot(auction, shard, 0), words.slots(), ties);
+            return shortcut.write(
+                    revision, buried, entry -> entry.slot(auction, homes.in(auction), 0), words.slots(), ties);
         }
 
         /** Whether that is worth trying for single entries alone. Only inside a look. */
@@ -229,7 +230,7 @@ final class Stores {
             shortcut.forget(lost);
             for (Fact fact : lost) {
                 if (fact instanceof Fact.Sealed sealed) {
-                    Digest slot = sealed.entry().slot(auction, shard, 0);
+                    Digest slot = sealed.entry().slot(auction, homes.in(auction), 0);
                     words.in(slot)
                             .or(() -> words.sets().in(slot))
                             .filter(word -> !word.isShared())

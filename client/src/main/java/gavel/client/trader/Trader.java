@@ -43,7 +43,7 @@ public final class Trader {
     private static final AtomicBoolean WARMED = new AtomicBoolean();
 
     final Client client;
-    final int shard;
+    final Homes homes;
     final boolean writeOnly;
     final Keys keys;
     final Stores stores;
@@ -73,12 +73,12 @@ public final class Trader {
         this.folder = folder;
         this.given = given;
         this.writeOnly = writeOnly;
-        this.shard = client.cluster().shardOf(folder.name());
         this.keys = new Keys(folder);
 
         this.catalogue =
                 new Catalogue(folder.auctions().resolve(client.cluster().id() + ".cache"));
-        this.stores = new Stores(folder, shard, catalogue);
+        this.homes = new Homes(client, folder, catalogue);
+        this.stores = new Stores(folder, homes, catalogue);
     }
 
     /** One whose amounts nobody can read back with the key. Only its own folder has them until the close. */
@@ -148,6 +148,7 @@ public final class Trader {
     }
 
     void letGoOfPast() {
+        homes.keepLatest();
         Set<Digest> over = catalogue.over();
         auctions.letGo(over);
         stores.letGo(over);
@@ -161,7 +162,7 @@ public final class Trader {
      * @param changed runs after each push that may have changed something, on a thread of its own
      */
     public Watch watch(boolean prompt, Runnable changed) {
-        Watch watch = new Watch(client, shard, prompt, new Watching(this, changed));
+        Watch watch = new Watch(client, client.cluster().shardOf(name()), prompt, new Watching(this, changed));
         latestWatch = Optional.of(watch);
         return watch.start();
     }
@@ -312,7 +313,7 @@ public final class Trader {
         return new Sealing(
                 client.cluster(),
                 auction,
-                shard,
+                homes.in(auction),
                 keys.newestFirst(),
                 entries -> sender(auction).sign(entries));
     }

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,7 +41,7 @@ final class Words {
     private static final Domain OLD_MARK = new Domain("old-reference");
 
     private final Digest auction;
-    private final int shard;
+    private final IntSupplier shard;
     private final Map<Digest, Word> bySlot = new LinkedHashMap<>();
     private LineIndex lines = newIndex();
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
@@ -80,7 +81,7 @@ final class Words {
     private final Holdings holdings = new Holdings(this);
     private final Skipping skipping = new Skipping(this);
 
-    Words(Digest auction, int shard) {
+    Words(Digest auction, IntSupplier shard) {
         this.auction = auction;
         this.shard = shard;
         this.cursor = Cursor.start(auction);
@@ -421,7 +422,7 @@ final class Words {
     }
 
     private Word add(Entries entry, String lot, Optional<Ask> amount) {
-        Digest slot = entry.slot(auction, shard, 0);
+        Digest slot = entry.slot(auction, shard.getAsInt(), 0);
         Word word = in(slot).or(() -> sets.in(slot)).orElseGet(() -> {
             Word fresh = new Word(
                     this,

@@ -445,7 +445,7 @@ final class PaperAuction {
         private View view() {
             List<Words> all = known.stream()
                     .map(listing -> {
-                        Words words = new Words(listing.id(CLUSTER), 0);
+                        Words words = new Words(listing.id(CLUSTER), () -> 0);
                         facts(words.auction()).forEach(words::apply);
                         if (!listing.equals(known.getLast())) {
                             words.apply(new Fact.Complete(words.count()));

@@ -138,7 +138,7 @@ class TimingTest {
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(RANDOM), 0);
         Entries entry = new Sealer(cluster, Digest.ZERO)
                 .seal(List.of(Sealer.Value.withdrawal(bidder, 0, Line.FIRST, date(second), Entries.NO_MARK)), RANDOM);
-        return new Words(Digest.ZERO, 0).add(new Fact.Sealed(entry, "north", Optional.empty(), "", origin));
+        return new Words(Digest.ZERO, () -> 0).add(new Fact.Sealed(entry, "north", Optional.empty(), "", origin));
     }
 
     private static Revision date(double second) {

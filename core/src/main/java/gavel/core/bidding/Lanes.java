@@ -150,7 +150,14 @@ public final class Lanes {
         this.book = lock.guard(lines);
         this.walker = new Walker(self.host(), lock, lines);
         this.allotment = new Allotment(
-                self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica), walker::wake);
+                self,
+                auction.get().cluster().shards(),
+                bidders,
+                book,
+                committedCents,
+                room,
+                () -> Proposer.roomLeft(self, replica),
+                walker::wake);
 
         Bookkeeper bookkeeper = new Bookkeeper(self, lock, table, index, counter, allotment, walker);
         this.vouchers = new Vouchers(self, replica);

@@ -3,6 +3,7 @@ package gavel.core.host;
 import gavel.core.message.Message;
 import gavel.protocol.Address;
 import gavel.protocol.Edition;
+import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -68,10 +69,13 @@ public interface Host {
         return Edition.NEWEST;
     }
 
-    /** Whether this validator's administrator agrees to a handover to the cluster with this id. */
+    /** Whether this validator's administrator agrees to a handover to the cluster with this id, or to the placement with it. */
     default boolean acceptsSuccessor(Digest cluster) {
         return false;
     }
+
+    /** Gives the addresses of every shard that the log has had so far. */
+    default void place(Roster addresses) {}
 
     Store store();
 

@@ -1,5 +1,6 @@
 package gavel.core.host;
 
+import gavel.protocol.Cluster;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -23,8 +24,8 @@ public final class ShardTree {
     }
 
     /** This validator's processes in the shards directly below. */
-    public static List<Peer> children(Self self) {
-        return IntStream.range(1, self.cluster().shards())
+    public static List<Peer> children(Self self, Cluster placed) {
+        return IntStream.range(1, placed.shards())
                 .filter(shard -> parent(shard) == self.shard())
                 .mapToObj(shard -> new Peer(self.validator(), shard))
                 .toList();

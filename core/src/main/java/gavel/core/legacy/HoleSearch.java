@@ -96,7 +96,7 @@ public final class HoleSearch {
         }
         while (!busy && left > 0) {
             Ended ended = log.ledger().ended(left - 1);
-            if (ended.stage() != Stage.SETTLED || Archived.has(self.store(), ended.id())) {
+            if (ended.stage() != Stage.SETTLED || !log.involves(ended.id()) || Archived.has(self.store(), ended.id())) {
                 next();
             } else if (log.holdsHistory(ended)) {
                 busy = true;

@@ -7,6 +7,7 @@ import gavel.core.host.Timer;
 import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Abstention;
+import gavel.protocol.Cluster;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Ended;
@@ -48,6 +49,7 @@ public final class ControlLog {
     private final Optional<Agreement> agreement;
     private long adoptedHeight;
     private long adoptedView;
+    private int placement = -1;
 
     /**
      * Loads the ledger from the store, and from then on follows the log and serves its peers.
@@ -81,12 +83,18 @@ public final class ControlLog {
         this.agreement = self.shard() == 0
                 ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
                 : Optional.empty();
+        followPlacement();
         adopt(List.of(), () -> {});
         self.repeat(Timer.LOG_ROUND.duration(), this::tick);
     }
 
     public Ledger ledger() {
         return replica.ledger();
+    }
+
+    /** Whether this process has a part in the auction. Only placements make that false. */
+    public boolean involves(Digest auction) {
+        return ledger().placements().involves(self.shard(), auction);
     }
 
     public LogArchive archive() {
@@ -218,7 +226,10 @@ public final class ControlLog {
                     catchUp.advance();
                 }
             }
-            case LogMessage.AskHeight(long question) -> reads.onAsk(from, question);
+            case LogMessage.AskHeight(long question) -> {
+                reads.onAsk(from, question);
+                links.onQuestion(from);
+            }
             case LogMessage.Height height -> reads.onHeight(from, height);
             case LogMessage.Probe(long sentNs) -> self.send(from, new LogMessage.Echo(sentNs));
             case LogMessage.Echo(long sentNs) -> agree(from, it -> it.onEcho(from.validator(), sentNs));
@@ -286,7 +297,17 @@ public final class ControlLog {
         catchUp.advance();
     }
 
+    private void followPlacement() {
+        Cluster placed = ledger().placements().present();
+        if (placed.placement().number() != placement) {
+            placement = placed.placement().number();
+            self.host().place(placed.roster());
+            links.place(placed);
+        }
+    }
+
     private void moved() {
+        followPlacement();
         agreement.ifPresent(Agreement::onBlock);
         pool.onBlock();
         urgent.dropSpent();

@@ -7,6 +7,7 @@ import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Abstention;
 import gavel.core.message.LogMessage.Status;
+import gavel.protocol.Cluster;
 import gavel.protocol.log.Block;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,8 +31,8 @@ final class Links {
     private final Self self;
     private final StoredLedger replica;
     private final Proofs proofs;
-    private final List<Peer> children;
-    private final List<Peer> all;
+    private List<Peer> children = List.of();
+    private List<Peer> all = List.of();
     private final Map<Peer, Status> known = new HashMap<>();
     private final Set<Peer> unanswered = new HashSet<>();
     private final Timing.Period within;
@@ -42,17 +43,29 @@ final class Links {
         this.self = self;
         this.replica = replica;
         this.proofs = proofs;
-        this.children = ShardTree.children(self);
-        Stream<Peer> withFirst = IntStream.range(
-                        0, self.shard() == 0 ? self.cluster().shards() : 1)
+
+        this.within = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
+        this.acrossPace = new Timing.Period(self.host(), Timer.ACROSS_SHARDS.ns());
+    }
+
+    /** From now on it keeps in step with the shards of this placement. */
+    void place(Cluster placed) {
+        children = ShardTree.children(self, placed);
+        Stream<Peer> withFirst = IntStream.range(0, self.shard() == 0 ? placed.shards() : 1)
                 .mapToObj(shard -> new Peer(self.validator(), shard));
-        this.all = Stream.of(ShardTree.parent(self).stream(), children.stream(), self.shardPeers().stream(), withFirst)
+        all = Stream.of(ShardTree.parent(self).stream(), children.stream(), self.shardPeers().stream(), withFirst)
                 .flatMap(peers -> peers)
                 .distinct()
                 .filter(peer -> !peer.equals(self.peer()))
                 .toList();
-        this.within = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
-        this.acrossPace = new Timing.Period(self.host(), Timer.ACROSS_SHARDS.ns());
+        known.keySet().retainAll(all);
+    }
+
+    /** A shard that was taken away may be gone, and so is told nothing unless it asks. That lets it go on serving its past. */
+    void onQuestion(Peer from) {
+        if (self.shard() == 0 && from.validator() == self.validator() && from.shard() != 0 && !all.contains(from)) {
+            self.send(from, status(false));
+        }
     }
 
     /** From now on this process votes, outside these rounds. */
@@ -99,6 +112,9 @@ final class Links {
 
     void onStatus(Peer from, Status status) {
         if (!all.contains(from)) {
+            if (status.asks()) {
+                onQuestion(from);
+            }
             return;
         }
         known.put(from, status);

@@ -144,14 +144,16 @@ final class Pool {
 
     /**
      * Whether this validator may neither propose the command nor vote for it yet. Clients follow a handover and seal their bids to
-     * the next cluster's key, so the exchange's word is not enough for one.
+     * the next cluster's key, so the exchange's word is not enough for one. Nor is it for a placement, which names validators' machines.
      */
     boolean mustWait(Command command) {
         return ledger.mustWait(command)
                 || (command instanceof Order order
                         && (urgent.mustWait(order)
                                 || successorIn(order)
-                                        .filter(next -> !self.host().acceptsSuccessor(next.id()))
+                                        .map(Cluster::id)
+                                        .or(() -> placementIn(order))
+                                        .filter(next -> !self.host().acceptsSuccessor(next))
                                         .isPresent()));
     }
 
@@ -163,6 +165,13 @@ final class Pool {
             // Its key does not fit its roster, so the ledger refuses it.
             return Optional.empty();
         }
+    }
+
+    private Optional<Digest> placementIn(Order order) {
+        return order.instruction() instanceof Instruction.Place(var next)
+                        && ledger.judge(order) instanceof Outcome.Applied
+                ? Optional.of(self.cluster().idOf(next))
+                : Optional.empty();
     }
 
     void onSubmit(Peer from, Command command) {

@@ -121,7 +121,7 @@ final class HeadFinder {
     /** An enrolment bars its key in all shards but one. */
     private int barCount() {
         return auction.bidders().barCount()
-                + (self.cluster().shards() > 1 ? auction.bidders().count() : 0);
+                + (auction.cluster().shards() > 1 ? auction.bidders().count() : 0);
     }
 
     private static Heads file(HeadTable table, List<CheckedBatch> batches, boolean newBars, boolean last) {

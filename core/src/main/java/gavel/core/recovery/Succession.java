@@ -66,7 +66,7 @@ final class Succession {
                     .map(Move::count)
                     .orElse(0);
             whereabouts.learn(List.of(Move.sign(
-                    self.cluster(),
+                    whereabouts.moves().cluster(),
                     self.validator(),
                     self.shard(),
                     count + 1,

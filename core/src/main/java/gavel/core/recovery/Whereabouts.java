@@ -7,6 +7,7 @@ import gavel.core.host.Table;
 import gavel.core.host.Timer;
 import gavel.core.message.Message;
 import gavel.protocol.Address;
+import gavel.protocol.Cluster;
 import gavel.protocol.Move;
 import gavel.protocol.Moves;
 import java.util.ArrayList;
@@ -31,14 +32,33 @@ public final class Whereabouts {
     private Runnable onElsewhere = () -> {};
     private boolean gossiping;
     private int turn;
+    private int placement = -1;
 
-    public Whereabouts(Self self) {
+    public Whereabouts(Self self, Cluster placed) {
         this.self = self;
-        this.moves = new Moves(self.cluster());
-        neighbours.addAll(self.others());
-        neighbours.addAll(ShardTree.children(self));
-        ShardTree.parent(self).ifPresent(neighbours::add);
+        this.moves = new Moves(placed);
+        place(placed);
         MOVES.scan(self.store(), move -> moves.learn(List.of(move)).forEach(this::route));
+    }
+
+    /** Follows the ledger's placement. */
+    public void place(Cluster placed) {
+        if (placed.placement().number() != placement) {
+            placement = placed.placement().number();
+            List<Move> before = moves.all();
+            moves.learn(placed.placement());
+            before.stream()
+                    .map(Whereabouts::peer)
+                    .filter(peer -> of(peer).equals(Address.LISTED))
+                    .forEach(peer -> {
+                        untold.remove(peer);
+                        self.host().route(peer, Address.LISTED);
+                    });
+            neighbours.clear();
+            neighbours.addAll(self.others());
+            neighbours.addAll(ShardTree.children(self, placed));
+            ShardTree.parent(self).ifPresent(neighbours::add);
+        }
     }
 
     public Moves moves() {
@@ -92,7 +112,7 @@ public final class Whereabouts {
             List<Move> news = untold.values().stream().limit(MOVES_IN_GOSSIP).toList();
             news.forEach(move -> untold.remove(peer(move)));
             self.host().send(neighbours, new Message.Moved(news));
-        } else if (++turn % 4 == 0) {
+        } else if (++turn % 4 == 0 && !moves.all().isEmpty()) {
             List<Move> all = moves.all();
             int from = MOVES_IN_GOSSIP * self.host().random().nextInt(Math.ceilDiv(all.size(), MOVES_IN_GOSSIP));
             self.send(

@@ -130,7 +130,7 @@ public final class CancelledAuctions {
     public void follow() {
         for (; seen < log.ledger().endedCount(); seen++) {
             Ended ended = log.ledger().ended(seen);
-            if (ended.stage() == Stage.CANCELLED) {
+            if (ended.stage() == Stage.CANCELLED && log.involves(ended.id())) {
                 examine(ended.id(), seen);
             }
         }

@@ -131,7 +131,7 @@ public final class Refill {
     public void follow() {
         for (; seen < log.ledger().endedCount(); seen++) {
             Ended ended = log.ledger().ended(seen);
-            if (ended.stage() == Stage.SETTLED) {
+            if (ended.stage() == Stage.SETTLED && log.involves(ended.id())) {
                 lingering.add(ended);
             }
         }

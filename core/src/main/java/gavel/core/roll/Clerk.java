@@ -109,8 +109,8 @@ final class Clerk {
             replicasAnd(heights::names).forEach(replica -> now.put(replica.auction(), chainsOf(replica)));
             List<Digest> auctions = List.copyOf(now.keySet());
             List<Optional<Own>> ledgerSays = new ArrayList<>(askers.size());
-            askers.forEach(asker -> ledgerSays.add(
-                    asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, auctions, key))));
+            askers.forEach(asker ->
+                    ledgerSays.add(asker.key().flatMap(key -> Own.of(self.shard(), ledger, auctions, key))));
             Set<Digest> needed = ledgerSays.stream().anyMatch(Optional::isPresent) ? now.keySet() : Set.of();
             waiting.add(
                     new Task<>(needed, () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));

@@ -48,6 +48,7 @@ public final class Allotment {
      */
     public Allotment(
             Self self,
+            int shards,
             Supplier<Bidders> bidders,
             Supplier<Book> book,
             IntToLongFunction committedCents,
@@ -55,7 +56,7 @@ public final class Allotment {
             IntSupplier free,
             Runnable onWalk) {
         this.shard = self.shard();
-        this.shards = self.cluster().shards();
+        this.shards = shards;
         this.bidders = bidders;
         this.book = book;
         this.committedCents = committedCents;

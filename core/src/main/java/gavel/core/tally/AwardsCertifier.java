@@ -50,7 +50,7 @@ final class AwardsCertifier {
             expected = true;
             stopped |= auction.result().isPresent()
                     || divisibleRows(result)
-                            > MOST_DIVISIBLE_ROWS_IN_A_SHARD * self.cluster().shards();
+                            > MOST_DIVISIBLE_ROWS_IN_A_SHARD * auction.cluster().shards();
             if (!stopped) {
                 results.awards().put(auction.id(), Optional.empty());
                 self.host().after(Timer.AWARDS_WAIT.duration(), this::stopWaiting);
@@ -85,7 +85,7 @@ final class AwardsCertifier {
                 .work(
                         Host.Priority.NORMAL,
                         () -> new Winners(
-                                result, account -> self.cluster().shardOf(account) == self.shard(), divisible),
+                                result, account -> auction.cluster().shardOf(account) == self.shard(), divisible),
                         winners -> statement.open(
                                 winners.statement(),
                                 List.of(winners.root()),

@@ -9,6 +9,7 @@ import gavel.core.host.Timer;
 import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
 import gavel.core.message.TallyMessage.Kind;
+import gavel.protocol.Cluster;
 import gavel.protocol.tally.Certified;
 import gavel.protocol.tally.CertifiedPart;
 import gavel.wire.Digest;
@@ -29,13 +30,15 @@ import java.util.stream.Stream;
 final class CertifiedValues {
 
     private final Self self;
+    private final Cluster placed;
     private final Digest auction;
     private final Runnable onHeld;
     private final Map<Item, Certified> held = new LinkedHashMap<>();
     private final Fetcher<Item> fetcher;
 
-    CertifiedValues(Self self, Digest auction, Runnable onHeld) {
+    CertifiedValues(Self self, Cluster placed, Digest auction, Runnable onHeld) {
         this.self = self;
+        this.placed = placed;
         this.auction = auction;
         this.onHeld = onHeld;
         this.fetcher = new Fetcher<>(
@@ -118,7 +121,7 @@ final class CertifiedValues {
     private boolean needs(Item item) {
         if (holds(item)
                 || item.shard() < 0
-                || item.shard() >= self.cluster().shards()
+                || item.shard() >= placed.shards()
                 || item.part() < 0
                 || item.part() >= mostParts(item)) {
             return false;
@@ -149,7 +152,7 @@ final class CertifiedValues {
     /** Whether it is this shard's, or one that this shard adds to its own. */
     private boolean passesHere(Item item) {
         return item.shard() == self.shard()
-                || ShardTree.children(self).contains(new Peer(self.validator(), item.shard()));
+                || ShardTree.children(self, placed).contains(new Peer(self.validator(), item.shard()));
     }
 
     /** The processes of other shards that may need it. */
@@ -157,7 +160,7 @@ final class CertifiedValues {
         if (item.shard() == 0 && item.kind() != Kind.ROWS_STORED) {
             // Upwards too: a process that has a decision stops working towards it, so those that lost it must get it
             // back.
-            return Stream.concat(ShardTree.children(self).stream(), ShardTree.parent(self).stream())
+            return Stream.concat(ShardTree.children(self, placed).stream(), ShardTree.parent(self).stream())
                     .toList();
         }
         return ShardTree.parent(self)

@@ -60,7 +60,7 @@ final class ClearingPass {
         if (decided.isPresent()) {
             read(decided.get());
         } else if (before.isPresent() && parts(self.shard()).isEmpty()) {
-            Clearing clearing = new Clearing(auction, self.cluster().shards(), pass, before.get());
+            Clearing clearing = new Clearing(auction, auction.cluster().shards(), pass, before.get());
             report(cut, clearing);
             addUp(clearing, reserveCents);
         }
@@ -79,7 +79,7 @@ final class ClearingPass {
 
     private void addUp(Clearing clearing, long[] reserveCents) {
         PerLot report = own;
-        List<Optional<List<CertifiedPart>>> below = ShardTree.children(self).stream()
+        List<Optional<List<CertifiedPart>>> below = ShardTree.children(self, auction.cluster()).stream()
                 .map(child -> parts(child.shard()))
                 .toList();
         if (report == null || below.contains(Optional.<List<CertifiedPart>>empty())) {
@@ -104,7 +104,7 @@ final class ClearingPass {
     private boolean isForOtherShards() {
         return pass == Clearing.Pass.BULLETINS
                 ? self.shard() != 0
-                : self.cluster().shards() > 1;
+                : auction.cluster().shards() > 1;
     }
 
     private void sign(PerLot said) {

@@ -27,7 +27,7 @@ public final class OtherShards {
         record Unknown() implements Finding {}
     }
 
-    private record Question(long id, BitSet lacking, Consumer<Finding> then) {}
+    private record Question(long id, int shards, BitSet lacking, Consumer<Finding> then) {}
 
     private final Self self;
     private final Results results;
@@ -43,9 +43,9 @@ public final class OtherShards {
     }
 
     /** For a cluster of several shards. {@code then} hears nothing if a process is down, or once the next question is put. */
-    public void search(Digest auction, List<Digest> slots, Consumer<Finding> then) {
-        open = new Question(self.host().random().nextLong(), new BitSet(), then);
-        List<Peer> others = IntStream.range(0, self.cluster().shards())
+    public void search(Digest auction, int shards, List<Digest> slots, Consumer<Finding> then) {
+        open = new Question(self.host().random().nextLong(), shards, new BitSet(), then);
+        List<Peer> others = IntStream.range(0, shards)
                 .filter(shard -> shard != self.shard())
                 .mapToObj(shard -> new Peer(self.validator(), shard))
                 .toList();
@@ -88,7 +88,7 @@ public final class OtherShards {
         }
         if (answer.lacksAll()) {
             question.lacking().set(shard);
-            if (question.lacking().cardinality() == self.cluster().shards() - 1) {
+            if (question.lacking().cardinality() == question.shards() - 1) {
                 end(question, new Finding.None());
             }
         } else {

@@ -112,14 +112,14 @@ public final class Tallying {
         this.results = results;
         this.submit = submit;
         this.onChange = onChange;
-        this.certified = new CertifiedValues(self, auction.id(), this::advance);
+        this.certified = new CertifiedValues(self, auction.cluster(), auction.id(), this::advance);
         this.awards = new AwardsCertifier(self, auction, results);
         this.outcome = self.shard() == 0
                 ? new SharedStatement(
                         self,
                         auction.id(),
                         Kind.RESULT,
-                        roots -> Summary.ofRoots(auction.id(), self.cluster().shards(), roots)
+                        roots -> Summary.ofRoots(auction.id(), auction.cluster().shards(), roots)
                                 .map(Summary::statement))
                 : new SharedStatement(
                         self,
@@ -275,7 +275,7 @@ public final class Tallying {
 
     private void sign(Revealed revealed, long[] reserveCents, PerLot cleared) {
         List<Tally> tallies = new ArrayList<>(List.of(revealed.tally()));
-        for (Peer child : ShardTree.children(self)) {
+        for (Peer child : ShardTree.children(self, auction.cluster())) {
             Optional<CertifiedTally> below = certified.get(new Item(Kind.TALLY, child.shard()), CertifiedTally.class);
             if (below.isEmpty()) {
                 return;
@@ -345,11 +345,11 @@ public final class Tallying {
     }
 
     private void settle(CertifiedResult result) {
-        List<RowsStored> stored = IntStream.range(0, self.cluster().shards())
+        List<RowsStored> stored = IntStream.range(0, auction.cluster().shards())
                 .mapToObj(shard -> certified.get(new Item(Kind.ROWS_STORED, shard), RowsStored.class))
                 .flatMap(Optional::stream)
                 .toList();
-        if (self.shard() == 0 && stored.size() == self.cluster().shards() && begun.add(Step.SETTLING)) {
+        if (self.shard() == 0 && stored.size() == auction.cluster().shards() && begun.add(Step.SETTLING)) {
             submit.accept(new Command.Settle(Settlement.of(result, stored)));
         }
     }

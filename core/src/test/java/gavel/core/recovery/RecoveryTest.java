@@ -33,7 +33,8 @@ class RecoveryTest {
     private final ManualHost host = new ManualHost();
     private final Self self = ALL.self(1, host);
     private final List<Map<Integer, Memory>> heard = new ArrayList<>();
-    private Recovery recovery = new Recovery(self, new Whereabouts(self), (_, _) -> NOTHING, heard::add);
+    private Recovery recovery =
+            new Recovery(self, new Whereabouts(self, self.cluster()), (_, _) -> NOTHING, heard::add);
 
     private static Boot boot(int validator, int number) {
         Self signer = ALL.self(validator, new ManualHost());
@@ -119,7 +120,7 @@ class RecoveryTest {
     void aSpareMovesOnTwelveWholeDisksAndNeedsOneMoreAnswer() {
         Recovery.takeOver(host, Takeover.GONE);
         host.runMs(100);
-        Whereabouts whereabouts = new Whereabouts(self);
+        Whereabouts whereabouts = new Whereabouts(self, self.cluster());
         recovery = new Recovery(self, whereabouts, (_, _) -> NOTHING, heard::add);
         recovery.start();
         Ask first = question();
@@ -207,7 +208,8 @@ class RecoveryTest {
         host.runMs(0);
         assertThat(host.take(Tell.class)).singleElement().matches(Tell::refilling);
         Self restarted = ALL.self(1, host.afterCrash());
-        assertThat(new BootTable(restarted, new Whereabouts(restarted)).all()).containsExactly(boot(2, 3));
+        assertThat(new BootTable(restarted, new Whereabouts(restarted, restarted.cluster())).all())
+                .containsExactly(boot(2, 3));
     }
 
     @Test
@@ -243,7 +245,7 @@ class RecoveryTest {
         assertThat(recovery.refilling()).isTrue();
         Recovery.genesis(host);
         host.runMs(0);
-        assertThat(new Recovery(self, new Whereabouts(self), (_, _) -> NOTHING, heard::add).refilling())
+        assertThat(new Recovery(self, new Whereabouts(self, self.cluster()), (_, _) -> NOTHING, heard::add).refilling())
                 .isFalse();
     }
 }

@@ -41,6 +41,7 @@ public class ChangesTest {
     private final Book book = BookTest.emptyBook(1);
     private final Allotment allotment = new Allotment(
             large.self,
+            1,
             large.auction::bidders,
             () -> book,
             _ -> book.heldCents(ACCOUNT.key().verifyingKey()),

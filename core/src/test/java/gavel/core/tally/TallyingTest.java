@@ -145,7 +145,9 @@ class TallyingTest {
 
     private static List<OtherShards.Finding> search(Tallies day, Digest... slots) {
         List<OtherShards.Finding> findings = new ArrayList<>();
-        day.at(1, 1).otherShards.search(day.auction.id(), List.of(slots), findings::add);
+        day.at(1, 1)
+                .otherShards
+                .search(day.auction.id(), day.auction.cluster().shards(), List.of(slots), findings::add);
         day.runMs(20);
         return findings;
     }

@@ -118,7 +118,6 @@ final class Access {
 
     private void asAccount(Request request, Runnable step) {
         String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
-        backend.requireHere(name);
         Pass pass = pass(request, "");
         verify(
                 request,

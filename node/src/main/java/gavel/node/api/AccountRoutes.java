@@ -23,6 +23,7 @@ final class AccountRoutes {
     void account(Request request) {
         String name = request.path("account");
         backend.onCore(request, () -> {
+            backend.requireHere(name, backend.placements().present());
             int number = backend.ledger()
                     .accountNumber(name)
                     .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled"));
@@ -42,6 +43,7 @@ final class AccountRoutes {
                             .limit(Limits.ACCOUNTS_PER_PAGE + 1)
                             .toArray();
                     return new Replies.Balances(
+                            backend.placements().present().placementId(),
                             Arrays.stream(numbers)
                                     .limit(Limits.ACCOUNTS_PER_PAGE)
                                     .mapToObj(number -> seesDeposits

@@ -60,6 +60,7 @@ public final class Api implements AutoCloseable {
         ConnectionRoutes connection = new ConnectionRoutes(backend);
         AccountRoutes accounts = new AccountRoutes(backend, access);
         AuditRoutes audit = new AuditRoutes(backend, auctions);
+        PlacementRoutes placements = new PlacementRoutes(backend);
         ExchangeRoutes exchange = new ExchangeRoutes(backend, auctions);
         // A router tries routes in order, so the hot one is first.
         this.routes = List.of(
@@ -89,6 +90,9 @@ public final class Api implements AutoCloseable {
                 get(Urls.SUCCESSOR, audit::successor).openTo(ANYONE),
                 get(Urls.HANDOVER, audit::handover).openTo(ANYONE),
                 get(Urls.acceptance(":cluster"), audit::acceptance),
+                get(Urls.PLACEMENTS, placements::present).openTo(ANYONE),
+                get(Urls.placement(":placement"), placements::byId).openTo(ANYONE),
+                get(Urls.UNARCHIVED, placements::unarchived).openTo(ANYONE),
                 get(Urls.RULES, audit::rules).openTo(ANYONE),
                 get(Urls.INHERITANCE, audit::inheritance).openTo(ANYONE),
                 get(Urls.inheritedName(":auction"), audit::inheritedName).openTo(ANYONE),

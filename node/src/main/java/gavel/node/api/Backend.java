@@ -8,6 +8,7 @@ import gavel.node.port.HttpsServer;
 import gavel.node.port.ReadBudget;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Placements;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -150,8 +151,27 @@ final class Backend implements AutoCloseable {
         }
     }
 
-    void requireHere(String account) {
-        int shard = cluster().shardOf(account);
+    /** For any thread. */
+    Placements placements() {
+        return validator.log().ledger().placements();
+    }
+
+    void requireHere(String account, Digest auction) {
+        requireHere(account, placements().of(auction));
+        requirePart(auction);
+    }
+
+    private void requirePart(Digest auction) {
+        if (validator.self().shard() >= placements().of(auction).shards()) {
+            throw new Problem(Problem.Kind.WRONG_SHARD, "that auction has no such shard");
+        } else if (!validator.log().involves(auction)) {
+            throw new Problem(
+                    Problem.Kind.ARCHIVED, "the shard that had its bids was taken away, and its archives have them");
+        }
+    }
+
+    void requireHere(String account, Cluster placed) {
+        int shard = placed.shardOf(account);
         if (shard != validator.self().shard()) {
             throw new Problem(Problem.Kind.WRONG_SHARD, account + " lives in shard " + shard);
         }
@@ -204,6 +224,7 @@ final class Backend implements AutoCloseable {
 
     /** The same, also if that happens during {@code read}. */
     <T> T unlessArchived(Digest auction, Archived.Part part, Supplier<T> read) {
+        requirePart(auction);
         return Archived.unless(validator.self().store(), auction, part, read)
                 .orElseThrow(() -> new Problem(
                         Problem.Kind.ARCHIVED, "its bids are archived; an administrator can bring them back"));

@@ -42,7 +42,7 @@ final class FateRoute {
 
     void answer(Request request, List<Digest> slots) {
         Digest auction = request.auction();
-        int shards = backend.cluster().shards();
+        int shards = backend.placements().of(auction).shards();
         Optional<Integer> named = request.number("shard", shards - 1);
         if (named.isPresent() && named.get() != backend.validator().self().shard()) {
             throw wrongShard(named.get());
@@ -96,8 +96,9 @@ final class FateRoute {
         CompletableFuture<Finding> finding = new CompletableFuture<>();
         request.on(
                 backend.core(),
-                () -> Backend.change(
-                        () -> backend.validator().otherShards().search(auction, absent, finding::complete)));
+                () -> Backend.change(() -> backend.validator()
+                        .otherShards()
+                        .search(auction, backend.placements().of(auction).shards(), absent, finding::complete)));
         try {
             switch (finding.get(OTHERS_WITHIN.toMillis(), TimeUnit.MILLISECONDS)) {
                 case Finding.None _ -> reply(request, read.get());

@@ -156,7 +156,7 @@ final class OwnEntryRoute {
 
     private void grant(Request request, Asked asked, Account account) {
         Ledger ledger = backend.ledger();
-        backend.requireHere(account.name());
+        backend.requireHere(account.name(), asked.auction());
         AuctionKeys keys = ledger.keys(account, asked.auction());
         Optional<Ended> end = ledger.ended(asked.auction());
         if (end.isPresent()) {

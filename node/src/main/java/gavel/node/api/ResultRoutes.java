@@ -104,7 +104,7 @@ final class ResultRoutes {
 
     void wins(Request request, Access access) {
         String account = Request.parse("the path", () -> Names.check("account", request.path("account")));
-        backend.requireHere(account);
+        backend.requireHere(account, request.auction());
         Digest auction = request.auction();
         if (results.awards().of(auction).isEmpty()) {
             request.incoming().notice(new byte[0]);
@@ -138,7 +138,7 @@ final class ResultRoutes {
     /** It reads every account's rows for this, so it is for an auction whose entries are archived. */
     void accountRows(Request request, Predicate<String> maySee) {
         String account = Request.parse("the path", () -> Names.check("account", request.path("account")));
-        backend.requireHere(account);
+        backend.requireHere(account, request.auction());
         if (!maySee.test(account)) {
             throw new Problem(Problem.Kind.FORBIDDEN, "those are another account's rows");
         }

@@ -9,6 +9,7 @@ import gavel.core.message.Message;
 import gavel.crypto.field.Fields;
 import gavel.node.peer.Network;
 import gavel.protocol.Address;
+import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -120,6 +121,11 @@ public final class ProcessHost implements Host {
     @Override
     public Address address() {
         return network.address();
+    }
+
+    @Override
+    public void place(Roster addresses) {
+        network.place(addresses);
     }
 
     @Override

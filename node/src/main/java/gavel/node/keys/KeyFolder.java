@@ -187,7 +187,9 @@ public final class KeyFolder {
     }
 
     private Path genesisMark(Cluster cluster, int shard) {
-        return path.resolve("begun-" + label(cluster.roster().epoch(), cluster.id()) + "-shard-" + shard);
+        int since = cluster.addressesSince(shard);
+        return path.resolve("begun-" + label(cluster.roster().epoch(), cluster.id()) + "-shard-" + shard
+                + (since == 0 ? "" : "-since-" + since));
     }
 
     private Path shareFile(Cluster cluster) {

@@ -161,9 +161,7 @@ public final class Greeting extends ByteToMessageDecoder {
         if (!hello.purpose().equals(site.purpose())) {
             throw new ProtocolException("it is in another cluster or ceremony");
         }
-        boolean expected = attempt != null
-                ? peer.equals(attempt.link().peer())
-                : peer.shard() >= 0 && peer.shard() < site.roster().shards();
+        boolean expected = attempt != null ? peer.equals(attempt.link().peer()) : sockets.knowsShard(peer.shard());
         if (!expected || (peer.equals(site.self()) && address.equals(site.address()))) {
             throw new ProtocolException("validator " + peer + " is at its address");
         }

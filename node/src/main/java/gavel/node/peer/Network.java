@@ -5,6 +5,7 @@ import gavel.core.message.Message;
 import gavel.node.net.Site;
 import gavel.node.peer.Link.Route;
 import gavel.protocol.Address;
+import gavel.protocol.Roster;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.io.IOException;
@@ -128,6 +129,11 @@ public final class Network<M> implements AutoCloseable {
     /** The same for one machine, which need not be the one that runs the process. */
     public void sendAt(Peer peer, Address address, M message, boolean bulk) {
         send(List.of(peer), _ -> address, message, bulk);
+    }
+
+    /** From now on it dials these addresses, and takes connections from each shard that has them. */
+    public void place(Roster addresses) {
+        sockets.place(addresses);
     }
 
     /** From now on {@link #send} reaches the peer there. */

@@ -44,6 +44,7 @@ final class Sockets implements AutoCloseable {
     private static final int MAX_STRANGERS = 256;
 
     private final Site site;
+    private volatile Roster roster;
     private final Function<Link.Route, Link> links;
     /** It also has each accepted connection until the hello says what that is for. */
     private final LinkThread prompt = new LinkThread("peers");
@@ -60,6 +61,7 @@ final class Sockets implements AutoCloseable {
 
     Sockets(Site site, Function<Link.Route, Link> links) {
         this.site = site;
+        this.roster = site.roster();
         this.links = links;
         var keys = site.tls().keyManagers();
         PinnedTrust members = PinnedTrust.of(site.roster());
@@ -101,6 +103,14 @@ final class Sockets implements AutoCloseable {
         return site;
     }
 
+    void place(Roster addresses) {
+        roster = addresses;
+    }
+
+    boolean knowsShard(int shard) {
+        return shard >= 0 && shard < roster.addressedShards();
+    }
+
     LinkThread acceptor() {
         return prompt;
     }
@@ -118,8 +128,12 @@ final class Sockets implements AutoCloseable {
         if (link.thread().isClosed()) {
             return;
         }
-        Roster.Endpoint endpoint = link.address()
-                .in(site.roster(), link.peer().validator(), link.peer().shard());
+        if (link.address().endpoint().isEmpty() && !knowsShard(link.peer().shard())) {
+            attempt.failed("neither the cluster file nor the log has its address yet");
+            return;
+        }
+        Roster.Endpoint endpoint =
+                link.address().in(roster, link.peer().validator(), link.peer().shard());
         var _ = addresses
                 .connect(
                         endpoint.host(),

@@ -57,7 +57,7 @@ final class Follower {
     private void follow() {
         boolean failing = false;
         // The first shard's process is the busiest, so it is asked last.
-        for (int shard = cluster.shards() - 1; !stopped; ) {
+        for (int shard = lookout.shards() - 1; !stopped; ) {
             Peer source = new Peer(validator, shard);
             try {
                 long theirs = lookout.health(source).map(Health::logHeight).orElse(0L);
@@ -67,13 +67,13 @@ final class Follower {
                     failing = false;
                     continue;
                 }
-                shard = theirs == height ? shard : Math.floorMod(shard - 1, cluster.shards());
+                shard = theirs == height ? shard : Math.floorMod(shard - 1, lookout.shards());
             } catch (IOException | IllegalArgumentException e) {
                 if (!failing && !stopped) {
                     LOG.warn("cannot read block {} of the log from {}: {}", height + 1, source, e.getMessage());
                 }
                 failing = true;
-                shard = Math.floorMod(shard - 1, cluster.shards());
+                shard = Math.floorMod(shard - 1, lookout.shards());
             }
             try {
                 Thread.sleep(PERIOD);
@@ -100,6 +100,7 @@ final class Follower {
 
     private void note() {
         height = log.chain().height();
+        lookout.follow(log.chain().ledger().placements().present().placement());
         nextCloseNs = log.chain().ledger().unsettled().stream()
                 .mapToLong(auction -> auction.listing().closeNs())
                 .min()

@@ -8,6 +8,7 @@ import gavel.node.watch.PinnedHttp;
 import gavel.node.watch.Vacancies;
 import gavel.protocol.Cluster;
 import gavel.protocol.Moves;
+import gavel.protocol.Placement;
 import gavel.protocol.Roster;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
@@ -72,6 +73,15 @@ final class Lookout implements Vigil.Eyes, AutoCloseable {
     /** Shows that the spare is its validator's. */
     Pass pass() {
         return Pass.sign(cluster, identity, ProcessHost.systemWallNs());
+    }
+
+    @Override
+    public int shards() {
+        return moves.cluster().shards();
+    }
+
+    void follow(Placement present) {
+        moves.learn(present);
     }
 
     /** The way to a process that answers. */

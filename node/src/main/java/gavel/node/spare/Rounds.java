@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /**
  * Connects to every process's peer port in turn, and hangs up. A firewall that would defeat a takeover then shows long
@@ -24,14 +23,16 @@ final class Rounds implements AutoCloseable {
     private final Set<Peer> unreached = ConcurrentHashMap.newKeySet();
     private final Thread thread;
 
-    Rounds(Cluster cluster, Function<Peer, Roster.Endpoint> endpoints, BooleanSupplier nearAClose) {
-        int processes = cluster.size() * cluster.shards();
+    Rounds(Cluster cluster, Vigil.Eyes eyes, BooleanSupplier nearAClose) {
         thread = Thread.startVirtualThread(() -> {
             try {
-                for (int next = 0; ; next = (next + 1) % processes) {
+                for (int next = 0; ; next++) {
+                    int processes = cluster.size() * eyes.shards();
+                    next %= processes;
+                    unreached.removeIf(peer -> peer.shard() >= eyes.shards());
                     Thread.sleep((nearAClose.getAsBoolean() ? NEAR_A_CLOSE : OTHERWISE).dividedBy(processes));
                     Peer peer = new Peer(next % cluster.size() + 1, next / cluster.size());
-                    Thread.startVirtualThread(() -> visit(peer, endpoints.apply(peer)));
+                    Thread.startVirtualThread(() -> visit(peer, eyes.endpoint(peer)));
                 }
             } catch (InterruptedException _) {
                 // The spare has a shard, or is stopping.

@@ -74,7 +74,7 @@ public final class Spare implements Warming, AutoCloseable {
                 storeFailed::completeExceptionally,
                 _ -> {});
         this.follower = new Follower(cluster, validator, lookout, store);
-        this.rounds = new Rounds(cluster, lookout::endpoint, () -> closesWithin(Monitor.NEAR_A_CLOSE));
+        this.rounds = new Rounds(cluster, lookout, () -> closesWithin(Monitor.NEAR_A_CLOSE));
         closers.addAll(List.of(rounds::close, follower::stop, fences::shutdownNow, lookout::close, store::close));
     }
 
@@ -186,7 +186,7 @@ public final class Spare implements Warming, AutoCloseable {
 
     /** One other process of each such shard, since the organisation then has no metrics of its own from there. */
     private List<Health> whereOwnIsSilent() {
-        return IntStream.range(0, cluster.shards())
+        return IntStream.range(0, lookout.shards())
                 .filter(shard -> lookout.health(new Peer(validator, shard)).isEmpty())
                 .boxed()
                 .flatMap(shard -> Vigil.others(cluster, lookout, shard).stream().limit(1))
@@ -202,7 +202,7 @@ public final class Spare implements Warming, AutoCloseable {
         metrics.gauge(
                 "spare_shards_watched",
                 "Its validator's processes that answer it",
-                () -> IntStream.range(0, cluster.shards())
+                () -> IntStream.range(0, lookout.shards())
                         .filter(shard ->
                                 lookout.health(new Peer(validator, shard)).isPresent())
                         .count());

@@ -40,6 +40,9 @@ final class Vigil {
 
         /** Asks that process's shard for one of its two vacancies, and waits a moment for the answers. */
         boolean claim(Peer own);
+
+        /** How many the log has now. */
+        int shards();
     }
 
     private record Fencing(Peer peer, Roster.Endpoint endpoint, long sinceNs, CompletableFuture<?> confirmed) {}
@@ -67,7 +70,7 @@ final class Vigil {
     /** Call it a few times a second. Returns the shard to take now, if any. */
     OptionalInt look(long nowNs, boolean nearAClose) {
         Duration grace = nearAClose || fencing != null ? Duration.ZERO : AT_LEISURE;
-        List<Integer> due = IntStream.range(0, cluster.shards())
+        List<Integer> due = IntStream.range(0, eyes.shards())
                 .filter(shard -> isDue(shard, nowNs, grace))
                 .boxed()
                 .toList();

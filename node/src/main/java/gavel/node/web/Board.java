@@ -40,7 +40,7 @@ public final class Board {
         router.get("/board/cluster.json").handler(http -> {
             Cluster present = cluster.get();
             files.computeIfAbsent(
-                            present.id(),
+                            present.placementId().orElse(present.id()),
                             _ -> new Asset("application/json", ClusterFile.FORMAT.encode(ClusterFile.of(present))))
                     .serve(http);
         });
@@ -59,10 +59,8 @@ public final class Board {
             });
             return;
         }
-        mountPage(router, () -> cluster);
-        if (cluster.shards() > 1) {
-            new ShardRelay(Objects.requireNonNull(Vertx.currentContext()).owner(), cluster, self.validator(), moves)
-                    .mount(router);
-        }
+        mountPage(router, moves::cluster);
+        new ShardRelay(Objects.requireNonNull(Vertx.currentContext()).owner(), cluster, self.validator(), moves)
+                .mount(router);
     }
 }

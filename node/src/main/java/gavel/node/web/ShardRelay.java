@@ -58,7 +58,7 @@ final class ShardRelay {
         this.cluster = cluster;
         this.validator = validator;
         this.moves = moves;
-        this.informants = new int[cluster.shards()];
+        this.informants = new int[Roster.MAX_SHARDS];
         Arrays.fill(informants, validator);
     }
 
@@ -68,7 +68,7 @@ final class ShardRelay {
 
     private void relay(RoutingContext http) {
         int shard = Integer.parseInt(http.pathParam("shard"));
-        if (shard >= cluster.shards()) {
+        if (shard >= moves.cluster().roster().addressedShards()) {
             http.fail(404);
             return;
         }

@@ -47,6 +47,41 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Moves"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/placements:
+    get:
+      operationId: presentPlacement
+      summary: The id of the present placement, which is absent while that is the roster's
+      responses:
+        "200":
+          description: It is this validator's word alone. A roll has a quorum's.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Placed"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/placements/{placement}:
+    get:
+      operationId: placement
+      summary: The shards and the pinned accounts of a placement
+      parameters:
+        - {name: placement, in: path, required: true, description: The id that an auction or a roll gives., schema: {type: string}}
+      responses:
+        "200":
+          description: It must hash to that id.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Placement"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/unarchived:
+    get:
+      operationId: unarchived
+      summary: The auctions of which this process holds a part that it has not archived
+      responses:
+        "200":
+          description: A shard can be taken away only once there are none.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Unarchived"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/connection:
     get:
       operationId: challenge
@@ -740,10 +775,10 @@ paths:
   /v1/log/acceptances/{cluster}:
     get:
       operationId: acceptance
-      summary: Whether this validator would vote for a handover to a cluster, for the exchange
+      summary: Whether this validator would vote for a handover to a cluster or for a placement, for the exchange
       security: [{pass: []}]
       parameters:
-        - {name: cluster, in: path, required: true, description: The next cluster's id., schema: {type: string}}
+        - {name: cluster, in: path, required: true, description: The id of the next cluster or placement., schema: {type: string}}
       responses:
         "200":
           description: It is this validator's word alone, and a handover needs a quorum's.
@@ -941,6 +976,7 @@ components:
       required: [id, name, closeNs, lots, stage]
       properties:
         id: {$ref: "#/components/schemas/Digest"}
+        placement: {$ref: "#/components/schemas/Digest"}
         name: {type: string}
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
         edition: {$ref: "#/components/schemas/Edition"}
@@ -1372,6 +1408,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.RevokeKey"}
         - {$ref: "#/components/schemas/Instruction.SetRoot"}
         - {$ref: "#/components/schemas/Instruction.TwoSignatures"}
+        - {$ref: "#/components/schemas/Instruction.Place"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1401,6 +1438,7 @@ components:
           revoke_key: "#/components/schemas/Instruction.RevokeKey"
           set_root: "#/components/schemas/Instruction.SetRoot"
           two_signatures: "#/components/schemas/Instruction.TwoSignatures"
+          place: "#/components/schemas/Instruction.Place"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1548,6 +1586,12 @@ components:
         type: {type: string, enum: [pay_out_v1]}
         reference: {type: string}
         transfers: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+    Instruction.Place:
+      type: object
+      required: [type, placement]
+      properties:
+        type: {type: string, enum: [place]}
+        placement: {$ref: "#/components/schemas/Placement"}
     Instruction.Recall:
       type: object
       required: [type, auctions]
@@ -1754,6 +1798,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.RevokeKey"}
         - {$ref: "#/components/schemas/Instruction.SetRoot"}
         - {$ref: "#/components/schemas/Instruction.TwoSignatures"}
+        - {$ref: "#/components/schemas/Instruction.Place"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1784,6 +1829,7 @@ components:
           revoke_key: "#/components/schemas/Instruction.RevokeKey"
           set_root: "#/components/schemas/Instruction.SetRoot"
           two_signatures: "#/components/schemas/Instruction.TwoSignatures"
+          place: "#/components/schemas/Instruction.Place"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1921,6 +1967,28 @@ components:
         ordered: {$ref: "#/components/schemas/Money"}
         place: {type: integer}
         paid: {$ref: "#/components/schemas/Money"}
+    Placement:
+      type: object
+      required: [number, shards, auctions, added, pins]
+      properties:
+        number: {type: integer}
+        shards: {type: integer}
+        auctions: {type: integer}
+        added: {type: array, items: {$ref: "#/components/schemas/Placement.Added"}}
+        pins: {type: array, items: {$ref: "#/components/schemas/Placement.Pin"}}
+    Placement.Added:
+      type: object
+      required: [shard, since, endpoints]
+      properties:
+        shard: {type: integer}
+        since: {type: integer}
+        endpoints: {type: array, items: {$ref: "#/components/schemas/Roster.Endpoint"}}
+    Placement.Pin:
+      type: object
+      required: [draw, shard]
+      properties:
+        draw: {type: integer, format: int64}
+        shard: {type: integer}
     Places:
       type: object
       required: [bits]
@@ -2051,7 +2119,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, older_rules, sold_whole, not_settled, cut_further, refund_too_large, not_permitted, too_few_of_the_root, second_signature, new_root_unproved, keys_changed, key_granted_before, unknown_key, too_many_keys]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, older_rules, sold_whole, not_settled, cut_further, refund_too_large, not_permitted, too_few_of_the_root, second_signature, new_root_unproved, keys_changed, key_granted_before, unknown_key, too_many_keys, bad_placement, between_auctions, unarchived, too_many_pins]
     Replies.Acceptance:
       type: object
       required: [accepted]
@@ -2073,6 +2141,7 @@ components:
       type: object
       required: [balances]
       properties:
+        placement: {$ref: "#/components/schemas/Digest"}
         balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
         next: {type: integer}
     Replies.BarredKey:
@@ -2160,6 +2229,11 @@ components:
       properties:
         lot: {type: integer}
         page: {type: integer}
+    Replies.Placed:
+      type: object
+      required: []
+      properties:
+        placement: {$ref: "#/components/schemas/Digest"}
     Replies.Readmission:
       type: object
       required: []
@@ -2186,6 +2260,12 @@ components:
       required: [digest]
       properties:
         digest: {$ref: "#/components/schemas/Digest"}
+    Replies.Unarchived:
+      type: object
+      required: [count, names]
+      properties:
+        count: {type: integer}
+        names: {type: array, items: {type: string}}
     Replies.Wins:
       type: object
       required: []
@@ -2271,6 +2351,7 @@ components:
       required: [first, auctions]
       properties:
         first: {type: integer}
+        placement: {$ref: "#/components/schemas/Digest"}
         auctions: {type: array, items: {$ref: "#/components/schemas/AuctionInfo"}}
         successor: {$ref: "#/components/schemas/Digest"}
     SealedScalar:

@@ -309,8 +309,10 @@ class ApiTest {
                 "digest",
                 batch.previous().certified()));
         for (OpenApi.Operation operation : OpenApi.operations()) {
-            // A public auction has no bulletin. ConfidentialTest holds that reply to the file.
-            if (operation.schema().isPresent() && !operation.id().equals("bulletin")) {
+            // A public auction has no bulletin. ConfidentialTest holds that reply to the file. Nor has this cluster a
+            // placement to give.
+            if (operation.schema().isPresent()
+                    && !List.of("bulletin", "placement").contains(operation.id())) {
                 String url = operation.id().equals("terms") ? Urls.terms(open.id(cluster)) : operation.url(values);
                 JsonObject reply = awaitJson(Urls.withEdition(url), bodies.get(operation.id()));
                 assertThat(OpenApi.faults(operation.schema().get(), reply))

@@ -3,6 +3,7 @@ package gavel.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.Listing;
+import gavel.protocol.Placement;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AccountProof;
 import gavel.protocol.api.Answers;
@@ -32,6 +33,7 @@ class OpenApiTest {
                             Status.class,
                             AccountProof.Challenge.class,
                             Listing.class,
+                            Placement.class,
                             Answers.class,
                             AccountInfo.class,
                             Extract.class,

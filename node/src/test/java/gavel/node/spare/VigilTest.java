@@ -236,6 +236,11 @@ class VigilTest implements Vigil.Eyes {
     }
 
     @Override
+    public int shards() {
+        return CLUSTER.shards();
+    }
+
+    @Override
     public Roster.Endpoint endpoint(Peer peer) {
         return CLUSTER.roster().member(peer.validator()).endpoints().getFirst();
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
  * Where an auction stands in the control log. The id is the hash of the listing, so whoever trusts the id can take the
  * listing from anyone.
  *
+ * @param placement the id of the one that it was listed under, unless that is the roster's
  * @param edition that of its rules, which never changes. Read it with {@link #rules}
  * @param changes its amendments and curtailments, if there are any. Read them with {@link #capacity}
  * @param withdrawn the positions of the lots that the exchange has taken out, in rising order, if there are any
@@ -24,6 +25,7 @@ import java.util.Optional;
  */
 public record AuctionInfo(
         Digest id,
+        @Added Optional<Digest> placement,
         String name,
         long closeNs,
         @Added Optional<Edition> edition,
@@ -38,6 +40,20 @@ public record AuctionInfo(
         }
     }
 
+    /** One under the roster's placement. */
+    public AuctionInfo(
+            Digest id,
+            String name,
+            long closeNs,
+            Optional<Edition> edition,
+            int lots,
+            Optional<Capacity> changes,
+            Stage stage,
+            Optional<List<Integer>> withdrawn,
+            Optional<String> reason) {
+        this(id, Optional.empty(), name, closeNs, edition, lots, changes, stage, withdrawn, reason);
+    }
+
     public AuctionInfo(Digest id, String name, long closeNs, int lots, Stage stage, Optional<String> reason) {
         this(id, name, closeNs, Edition.NEWEST.field(), lots, Optional.empty(), stage, Optional.empty(), reason);
     }
@@ -48,6 +64,7 @@ public record AuctionInfo(
             Ended ended = ledger.ended(id).orElseThrow();
             return new AuctionInfo(
                     id,
+                    ledger.placements().of(id).placementId(),
                     ended.name(),
                     ended.closeNs(),
                     ledger.rules(ended).field(),
@@ -63,6 +80,7 @@ public record AuctionInfo(
         Listing listing = auction.listing();
         return new AuctionInfo(
                 auction.id(),
+                auction.cluster().placementId(),
                 listing.name(),
                 listing.closeNs(),
                 auction.rules().field(),
@@ -78,7 +96,7 @@ public record AuctionInfo(
     }
 
     public AuctionInfo under(Edition rules) {
-        return new AuctionInfo(id, name, closeNs, rules.field(), lots, changes, stage, withdrawn, reason);
+        return new AuctionInfo(id, placement, name, closeNs, rules.field(), lots, changes, stage, withdrawn, reason);
     }
 
     /** Whether the exchange has taken out the lot at this position in the listing. */

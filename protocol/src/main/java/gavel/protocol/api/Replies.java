@@ -19,6 +19,7 @@ import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.SlotFate;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,14 @@ public final class Replies {
 
     public record Moves(List<Move> moves) {}
 
-    public record Balances(List<Balance> balances, Optional<Integer> next) {}
+    /** The id of the present placement, unless that is the roster's. */
+    public record Placed(Optional<Digest> placement) {}
+
+    /** The auctions in which a process has a part that it has not archived: how many, and the first few by name. */
+    public record Unarchived(int count, List<String> names) {}
+
+    /** @param placement the id of the one by which these are the shard's accounts, unless that is the roster's */
+    public record Balances(@Added Optional<Digest> placement, List<Balance> balances, Optional<Integer> next) {}
 
     /** Where a page of the revealed set is: the query parameters that ask for it. */
     public record Place(int lot, int page) {

@@ -29,6 +29,8 @@ public final class Urls {
     public static final String NOTICE_HEADER = "gavel-notice";
 
     public static final String STATUS = "/v1/status";
+    public static final String PLACEMENTS = "/v1/placements";
+    public static final String UNARCHIVED = "/v1/unarchived";
     public static final String MOVES = "/v1/moves";
     public static final String ROLL = "/v1/roll";
     public static final String WATCH = "/v1/watch";
@@ -61,6 +63,10 @@ public final class Urls {
 
     public static String inheritedName(String auction) {
         return "/v1/log/inherited-names/" + auction;
+    }
+
+    public static String placement(Object id) {
+        return PLACEMENTS + "/" + id;
     }
 
     public static String acceptance(Object cluster) {

@@ -17,8 +17,8 @@ final class Accounts {
     /** An account with what is asked of it for every bid. */
     record Row(Account account, int shard) {}
 
-    private final Cluster cluster;
-    private final List<Row> rows = new ArrayList<>();
+    private Cluster cluster;
+    private List<Row> rows = new ArrayList<>();
     private final Map<String, Integer> byName = new HashMap<>();
     private final Map<Integer, BitSet> byShard = new HashMap<>();
 
@@ -99,14 +99,32 @@ final class Accounts {
     void put(Account account) {
         int number = byName.computeIfAbsent(account.name(), _ -> rows.size());
         if (number == rows.size()) {
-            rows.add(new Row(account, cluster.shardOf(account.name())));
-            byShard.computeIfAbsent(rows.getLast().shard(), _ -> new BitSet()).set(number);
+            add(account);
         } else {
             Row old = rows.set(number, new Row(account, rows.get(number).shard()));
             records -= records(old.account());
         }
         records += records(account);
         account.terms().forEach(terms -> byKey.putIfAbsent(terms.key(), number));
+    }
+
+    /** The rows are new, so that the bidders of an auction that has ended stay where they were. */
+    void place(Cluster placed) {
+        if (placed.placementId().equals(cluster.placementId())) {
+            return;
+        }
+        cluster = placed;
+        List<Account> all = all();
+        rows = new ArrayList<>();
+        byShard.clear();
+        all.forEach(this::add);
+        allow(allowances.rows());
+    }
+
+    private void add(Account account) {
+        int shard = cluster.shardOf(account.name());
+        byShard.computeIfAbsent(shard, _ -> new BitSet()).set(rows.size());
+        rows.add(new Row(account, shard));
     }
 
     void payDue(int firstUnsettled) {

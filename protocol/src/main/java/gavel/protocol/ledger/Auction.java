@@ -2,6 +2,7 @@ package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.close.Cut;
@@ -30,6 +31,7 @@ public final class Auction {
     private final boolean listedSinceUpgrade;
     private final boolean hasLines;
     private final Edition rules;
+    private final Cluster cluster;
     private final Instruction.ListAuction terms;
     private final NavigableMap<Integer, Cut> cuts = new TreeMap<>();
     private final NavigableMap<Integer, List<Blind>> blinds = new TreeMap<>();
@@ -57,6 +59,7 @@ public final class Auction {
             boolean listedSinceUpgrade,
             boolean hasLines,
             Edition rules,
+            Cluster cluster,
             Instruction.ListAuction terms,
             Accounts accounts) {
         this.id = id;
@@ -65,6 +68,7 @@ public final class Auction {
         this.listedSinceUpgrade = listedSinceUpgrade;
         this.hasLines = hasLines;
         this.rules = rules;
+        this.cluster = cluster;
         this.terms = terms;
         this.amendments = new Amendments(id, 0, List.of());
         this.bidders = accounts.live(number, id);
@@ -92,6 +96,11 @@ public final class Auction {
     /** The ledger's when it was listed. */
     public Edition rules() {
         return rules;
+    }
+
+    /** The cluster under the placement that it was listed with. */
+    public Cluster cluster() {
+        return cluster;
     }
 
     public Instruction.ListAuction terms() {
@@ -223,16 +232,16 @@ public final class Auction {
         held.add(shard);
     }
 
-    void closeIfCut(int shards, long height, Accounts accounts) {
-        if (stage == Stage.OPEN && cuts.size() == shards) {
+    void closeIfCut(long height, Accounts accounts) {
+        if (stage == Stage.OPEN && cuts.size() == cluster.shards()) {
             stage = Stage.CLOSED;
             closeEntry = new CloseEntry(id, height, List.copyOf(cuts.values()));
             bidders = accounts.frozen(number, id);
         }
     }
 
-    void unlockIfHeld(int shards, long height) {
-        if (stage == Stage.CLOSED && held.size() == shards) {
+    void unlockIfHeld(long height) {
+        if (stage == Stage.CLOSED && held.size() == cluster.shards()) {
             stage = Stage.UNLOCKED;
             unlock = new Unlock(closeEntry().orElseThrow(), height, blinds());
         }

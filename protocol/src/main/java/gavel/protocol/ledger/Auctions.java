@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 /** Every auction that a ledger has listed: whole while it is unsettled, and as a short record once it has ended. */
 final class Auctions {
     private final Accounts accounts;
+    private final Placements placements;
     private final LongSupplier upgradedAt;
     private final LongFunction<Edition> rulesAt;
     private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
@@ -32,9 +33,10 @@ final class Auctions {
      * @param upgradedAt gives {@link Ledger#upgradedAt}
      * @param rulesAt gives the rules of the block at a height
      */
-    Auctions(Accounts accounts, LongSupplier upgradedAt, LongFunction<Edition> rulesAt) {
+    Auctions(Accounts accounts, Placements placements, LongSupplier upgradedAt, LongFunction<Edition> rulesAt) {
         this.rulesAt = rulesAt;
         this.accounts = accounts;
+        this.placements = placements;
         this.upgradedAt = upgradedAt;
     }
 
@@ -178,6 +180,7 @@ final class Auctions {
 
     /** A curtailment replaces the record, which keeps its place. */
     void record(Ended end) {
+        placements.note(end.id(), end.listedAt());
         Integer place = endedPlaces.putIfAbsent(end.id(), endedInOrder.size());
         if (place == null) {
             endedInOrder.add(end);
@@ -211,6 +214,7 @@ final class Auctions {
                 isSince(upgradedAt.getAsLong(), listedAt),
                 hasLines(listedAt),
                 rulesAt.apply(listedAt),
+                placements.note(id, listedAt),
                 terms,
                 accounts);
     }

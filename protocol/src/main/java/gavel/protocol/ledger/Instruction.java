@@ -7,6 +7,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.Placement;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.market.Capacity;
@@ -57,6 +58,7 @@ public sealed interface Instruction extends Order.Content {
             case SetRoot _ -> TOPIC.hash("root");
             case TwoSignatures _ -> TOPIC.hash("two signatures");
             case Allow _ -> TOPIC.hash("allowances");
+            case Place _ -> TOPIC.hash("placement");
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
             case Recall _, RecallV1 _ -> TOPIC.hash("recall");
@@ -72,7 +74,7 @@ public sealed interface Instruction extends Order.Content {
             case Enrol _, Allow _, Suspend _, Revoke _, ChangeKey _ -> Set.of(Role.ACCOUNTS);
             case Credit _, PayOut _ -> Set.of(Role.MONEY);
             case Drop _ -> Set.of(Role.MARKET, Role.ACCOUNTS);
-            case OnKeys _, HandOver _, Inherit _ -> Set.of();
+            case OnKeys _, Place _, HandOver _, Inherit _ -> Set.of();
             case ListAuctionV1 _, SuspendV1 _, PayOutV1 _, RecallV1 _, HandOverV1 _, InheritV1 _ -> Set.of();
         };
     }
@@ -361,6 +363,10 @@ public sealed interface Instruction extends Order.Content {
     /** Says whether each order that {@link #movesFundsOut} needs two keys. */
     @Tag(26)
     record TwoSignatures(boolean needed) implements OnKeys {}
+
+    /** Changes the shards, or the accounts that are pinned to them, for the auctions that are listed after it. */
+    @Tag(27)
+    record Place(Placement placement) implements Instruction {}
 
     /** Changes nothing, but overtakes the orders on a topic that were signed before it and still wait somewhere. */
     @Tag(14)

@@ -38,6 +38,7 @@ public final class Ledger {
 
     private final Cluster cluster;
     private final Accounts accounts;
+    private final Placements placements;
     private final Payouts payouts;
     private final Succession succession;
     private final OrderMemory orders = new OrderMemory(this::rules);
@@ -57,10 +58,12 @@ public final class Ledger {
     public Ledger(Cluster cluster) {
         this.cluster = cluster;
         this.exchangeKeys = ExchangeKeys.of(cluster.roster());
-        this.accounts = new Accounts(cluster);
+        Cluster first = cluster.atFirst();
+        this.accounts = new Accounts(first);
+        this.placements = new Placements(first, accounts);
         this.payouts = new Payouts(accounts, () -> upgradedAt > 0);
         this.succession = new Succession(cluster);
-        this.auctions = new Auctions(accounts, () -> upgradedAt, this::rulesAt);
+        this.auctions = new Auctions(accounts, placements, () -> upgradedAt, this::rulesAt);
         this.rules = new OrderRules(this, cluster, accounts, auctions, payouts, succession, orders);
     }
 
@@ -101,6 +104,10 @@ public final class Ledger {
     /** Safe on any thread. */
     public ExchangeKeys exchangeKeys() {
         return exchangeKeys;
+    }
+
+    public Placements placements() {
+        return placements;
     }
 
     void setExchangeKeys(ExchangeKeys keys) {
@@ -287,7 +294,7 @@ public final class Ledger {
             case Command.OrderV1(Order order) -> wants(order);
             case Command.Close close ->
                 close.shard() >= 0
-                        && close.shard() < cluster.shards()
+                        && close.shard() < placements.present().shards()
                         && is(
                                 close.auction(),
                                 auction -> auction.cut(close.shard()).isEmpty());
@@ -344,9 +351,9 @@ public final class Ledger {
         }
         for (Auction auction : auctions.unsettled()) {
             if (!auctions.anyClosed()) {
-                auction.closeIfCut(cluster.shards(), height, accounts);
+                auction.closeIfCut(height, accounts);
             }
-            auction.unlockIfHeld(cluster.shards(), height);
+            auction.unlockIfHeld(height);
         }
         if ((settled && !auctions.anyClosed()) || successor().isPresent()) {
             checkpointHeight = height;
@@ -375,6 +382,7 @@ public final class Ledger {
         Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(
                         auctions.amendments(),
                         auctions.refunds(),
+                        placements.image(),
                         Optional.of(exchangeKeys).filter(keys -> !keys.equals(ExchangeKeys.of(cluster.roster())))))
                 .filter(kept -> !kept.isEmpty());
         return new Snapshot(
@@ -409,6 +417,7 @@ public final class Ledger {
         checkpointHeight = height;
         judged = null;
         lastSettled = null;
+        snapshot.v6().ifPresent(v6 -> placements.restore(v6.placements()));
         snapshot.accounts().forEach(accounts::put);
         upgradedAt = snapshot.upgrade().map(Snapshot.Upgrade::height).orElse(0L);
         snapshot.lines().ifPresent(lines -> accounts.bars().restore(lines.bars()));

@@ -97,7 +97,11 @@ record LotOrders(Ledger ledger, Cluster cluster, Auctions auctions) {
 
     private SortedMap<Integer, Money> refundedAfter(Instruction.Curtail order, String name) {
         Map<Integer, Money> charged = new HashMap<>();
-        RefusedException.unless(order.charged().size() <= cluster.shards(), Refusal.REFUND_TOO_LARGE, name);
+        RefusedException.unless(
+                order.charged().size()
+                        <= ledger.placements().of(order.auction()).shards(),
+                Refusal.REFUND_TOO_LARGE,
+                name);
         for (RowsStored shard : order.charged()) {
             RefusedException.unless(
                     shard.auction().equals(order.auction()) && shard.verify(cluster), Refusal.REFUND_TOO_LARGE, name);

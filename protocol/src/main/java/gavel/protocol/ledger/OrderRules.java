@@ -91,6 +91,15 @@ final class OrderRules {
             case Instruction.Amend(Digest auction, var lots) -> lotOrders.amend(auction, lots, order);
             case Instruction.Curtail curtail -> lotOrders.curtail(curtail, draft);
             case Instruction.OnKeys change -> changeKeys(change);
+            case Instruction.Place(var next) ->
+                ledger.placements()
+                        .rule(
+                                next,
+                                auctions.unsettled().stream()
+                                        .map(OrderRules::name)
+                                        .findFirst(),
+                                auctions.count(),
+                                ledger);
             case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
                 RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
@@ -168,7 +177,9 @@ final class OrderRules {
         long divisible =
                 terms.listing().lots().stream().filter(Listing.Lot::isDivisible).count();
         RefusedException.unless(
-                divisible * cluster.shards() <= Listing.MAX_MARGINS, Refusal.TOO_MANY_DIVISIBLE_LOTS, name);
+                divisible * ledger.placements().present().shards() <= Listing.MAX_MARGINS,
+                Refusal.TOO_MANY_DIVISIBLE_LOTS,
+                name);
         // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
         RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
         RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);

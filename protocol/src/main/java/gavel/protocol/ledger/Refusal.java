@@ -56,7 +56,13 @@ public enum Refusal {
     KEYS_CHANGED("the order was drafted or signed before its keys had their present rights; make it anew"),
     KEY_GRANTED_BEFORE("this name or this key has been used before, and each is given only once"),
     UNKNOWN_KEY("no key of this name has been granted"),
-    TOO_MANY_KEYS("the ledger has reached its limit of the exchange's keys");
+    TOO_MANY_KEYS("the ledger has reached its limit of the exchange's keys"),
+    BAD_PLACEMENT("the placement does not follow the present one; draw it up again with 'gavel exchange placement'"),
+    BETWEEN_AUCTIONS("shards and pins change only between auctions; give the order again once this one has ended"),
+    UNARCHIVED(
+            "an auction was listed after this placement was drawn up, and would be stranded in the shards that go; archive it there, and draw the placement up again"),
+    TOO_MANY_PINS(
+            "the ledger has reached its limit of pins, over all its placements; a handover starts the count anew");
 
     private final String explanation;
 

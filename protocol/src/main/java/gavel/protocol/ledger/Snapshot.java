@@ -81,9 +81,13 @@ public record Snapshot(
      *
      * @param keys empty while the roster's key is the only one
      */
-    public record V6(List<Amendments> amendments, List<Refunds> refunds, Optional<ExchangeKeys> keys) {
+    public record V6(
+            List<Amendments> amendments,
+            List<Refunds> refunds,
+            List<Placements.Placed> placements,
+            Optional<ExchangeKeys> keys) {
         boolean isEmpty() {
-            return amendments.isEmpty() && refunds.isEmpty() && keys.isEmpty();
+            return amendments.isEmpty() && refunds.isEmpty() && placements.isEmpty() && keys.isEmpty();
         }
     }
 

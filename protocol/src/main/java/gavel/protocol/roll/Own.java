@@ -1,7 +1,6 @@
 package gavel.protocol.roll;
 
 import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.KeyRights;
@@ -24,21 +23,24 @@ public record Own(AccountInfo account, List<Holding> holdings) {
     public record Holding(AuctionKeys keys, Cursor cursor) {}
 
     /** All but the chains, in these auctions. It is empty unless the key may read an account of this shard. */
-    public static Optional<Own> of(Cluster cluster, int shard, Ledger ledger, List<Digest> auctions, VerifyingKey key) {
+    public static Optional<Own> of(int shard, Ledger ledger, List<Digest> auctions, VerifyingKey key) {
         return ledger.account(key)
                 .filter(account -> KeyRights.objection(ledger, account, key).isEmpty())
-                .filter(account -> cluster.shardOf(account.name()) == shard)
+                .filter(account -> ledger.placements().present().shardOf(account.name()) == shard)
                 .flatMap(account -> ledger.accountNumber(account.name()))
-                .map(number ->
-                        new Own(AccountInfo.of(ledger, number, Money.ZERO), holdings(ledger, auctions, number, key)));
+                .map(number -> new Own(
+                        AccountInfo.of(ledger, number, Money.ZERO), holdings(shard, ledger, auctions, number, key)));
     }
 
-    private static List<Holding> holdings(Ledger ledger, List<Digest> auctions, int number, VerifyingKey key) {
+    private static List<Holding> holdings(
+            int shard, Ledger ledger, List<Digest> auctions, int number, VerifyingKey key) {
         Account account = ledger.account(number);
         List<Holding> holdings = new ArrayList<>();
         for (Digest auction : auctions) {
             AuctionKeys keys = ledger.keys(account, auction);
-            if (account.key().equals(key) || keys.key().equals(key)) {
+            // The account may have come here since an auction that is still in memory.
+            boolean wasHere = ledger.placements().of(auction).shardOf(account.name()) == shard;
+            if (wasHere && (account.key().equals(key) || keys.key().equals(key))) {
                 holdings.add(new Holding(keys, Cursor.start(auction)));
             }
         }

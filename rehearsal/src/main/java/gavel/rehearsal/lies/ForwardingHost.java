@@ -8,6 +8,7 @@ import gavel.core.host.Threshold;
 import gavel.core.message.Message;
 import gavel.protocol.Address;
 import gavel.protocol.Edition;
+import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -60,6 +61,11 @@ public abstract class ForwardingHost implements Host {
     @Override
     public Edition newestRules() {
         return host.newestRules();
+    }
+
+    @Override
+    public void place(Roster addresses) {
+        host.place(addresses);
     }
 
     @Override
