@@ -257,7 +257,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             }
                             private Progress of(Lane lane) {"""),
             bug("a start that ignores a rival with its own number", ONE_PROCESS_COUNTS + ": .* votes as boot")
-                    .on("; takeovers")
+                    .on(Scene.TWO_STARTS)
                     .in("core.recovery.Recovery", "boot.number() == own.number()", "false"),
             bug("a superseded machine that takes its place back", ONE_PROCESS_COUNTS + ": .* votes again")
                     .on("; takeovers")

@@ -65,6 +65,8 @@ enum Scene {
     FORGOTTEN_VOTES,
     /** A vote is still on its way when its voter has lost its disk and recovered. */
     STALE_VOTE,
+    /** An old machine restarts beside its spare, at the same address, and both choose their boot numbers before either registers. */
+    TWO_STARTS,
     /** The batch that records a receipt's stamp never gets a certificate. */
     UNCERTIFIED_RECORD,
     /** A receipt rests on claims alone, and those who made them lose their disks before they report. */
@@ -125,7 +127,7 @@ enum Scene {
         Size size = switch (this) {
             case REOPENED, RETIRED_FORMS, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND ->
                 new Size(4, 3, 1);
-            case CLOCK_SET_BACK -> FIVE;
+            case CLOCK_SET_BACK, TWO_STARTS -> FIVE;
             default -> plot.lies().isEmpty() ? new Size(3, 2, 1) : FIVE;
         };
         Scale scale = new Scale(
@@ -160,6 +162,18 @@ enum Scene {
             case POWER_CUT -> cutPower(stage);
             case FORGOTTEN_VOTES -> forgetVotes(stage);
             case STALE_VOTE -> outliveADisk(stage);
+            case TWO_STARTS -> {
+                stage.listPlain(5_000);
+                Machine old = stage.machine(1);
+                stage.without((_, _, message) -> message instanceof RecoveryMessage.Ask ask && ask.boot().isPresent(), () -> {
+                    stage.takeOver(old, true);
+                    old.crash();
+                    old.start();
+                    stage.run(1_000);
+                });
+                stage.run(2_000);
+                stage.bid(2);
+            }
             case FORGOTTEN_CLAIMS -> forgetClaims(stage);
             case CLOCK_SET_BACK -> setClockBack(stage);
             case FALSE_MEMORIES -> recoverEach(stage);

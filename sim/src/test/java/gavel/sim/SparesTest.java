@@ -37,7 +37,7 @@ class SparesTest {
         assertThat(auction.isClosed()).isFalse();
 
         long beganNs = stage.agenda.nowNs();
-        gone.subList(0, spares).forEach(stage::takeOver);
+        gone.subList(0, spares).forEach(old -> stage.takeOver(old, false));
         stage.runUntil(30_000, auction::isSettled);
 
         assertThat(stage.agenda.nowNs() - beganNs).isLessThan(5_000 * MS);
@@ -47,7 +47,7 @@ class SparesTest {
     @Test
     void withTenGoneNoSpareMovesAndTheOldDisksCanComeBack() {
         List<Machine> gone = kill(1, 10);
-        List<Machine> spares = gone.subList(0, 3).stream().map(stage::takeOver).toList();
+        List<Machine> spares = gone.subList(0, 3).stream().map(old -> stage.takeOver(old, false)).toList();
         stage.run(5_000);
         assertThat(auction.isClosed()).isFalse();
         assertThat(spares)

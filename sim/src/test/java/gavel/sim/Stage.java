@@ -132,11 +132,10 @@ final class Stage {
         machine(validator).start();
     }
 
-    /** Starts a spare in the place of a machine that is off. */
-    Machine takeOver(Machine old) {
-        Machine spare = old.spare("spare", false);
+    /** Starts a spare in the place of a machine that is said to be gone. */
+    Machine takeOver(Machine old, boolean sameAddress) {
+        Machine spare = old.spare("spare", sameAddress);
         fleet.replace(old, spare, Takeover.GONE);
-        fleet.scrap(old);
         fleet.allowed(spare);
         Recovery.takeOver(spare.disk(), Takeover.GONE);
         spare.disk().afterSync(spare::start);
