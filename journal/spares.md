@@ -61,7 +61,7 @@ All four were in the handover from a running machine, or before a spare's move. 
 
 - A start forgives a promised batch once 13 peers say that they lack it. With 6 liars that holds only if the old disk is counted as lost, so a handover left a batch on too few disks. What the old machine promised now stays owed.
 - The same, after the new machine restarted and forgot which those were. It now asks the old one at each start until it has them.
-- A new machine waited for batches that only the old one had among the living. It now fetches from that one first.
+- A new machine waited for batches, and in another day for a block, that only the old one had among the living, which needs a cluster that tolerates no liar. It now fetches from that one too.
 - A spare that had its first answers early never learned that the peers it lacked had moved, since gossip goes only to machines that run a process. It now asks everyone until it has moved.
 
 ## What was considered

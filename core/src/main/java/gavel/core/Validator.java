@@ -25,6 +25,7 @@ import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
 import gavel.core.opening.Shares;
 import gavel.core.receipt.Sender;
+import gavel.core.recovery.Copying;
 import gavel.core.recovery.HeldInquiry;
 import gavel.core.recovery.Incarnation;
 import gavel.core.recovery.Recovery;
@@ -237,20 +238,24 @@ public final class Validator {
     public void onMessage(Peer from, Address at, Message message) {
         boolean neighbour = from.shard() == self.shard();
         boolean runsIt = at.equals(whereabouts.of(from));
+        boolean isOwn = from.equals(self.peer());
         if (runsIt && whereabouts.isHere() && !self.retired()) {
+            if (isOwn && self.former().isPresent() && Copying.asks(message)) {
+                self.host().sendAt(from, self.former().orElseThrow(), message);
+            } else {
+                onMessage(from, message);
+            }
+        } else if (message instanceof Message.Moved(List<Move> moves)) {
+            whereabouts.learn(moves);
+        } else if (message instanceof RecoveryMessage it && neighbour) {
+            recovery.onMessage(from.validator(), at, it);
+        } else if (message instanceof Message.Heartbeat && !runsIt && !isOwn) {
+            whereabouts.tell(from, at);
+        } else if (isOwn
+                && (runsIt
+                        ? Copying.asks(message)
+                        : Copying.gives(message) && self.former().equals(Optional.of(at)))) {
             onMessage(from, message);
-            return;
-        }
-        switch (message) {
-            case Message.Moved(List<Move> moves) -> whereabouts.learn(moves);
-            case RecoveryMessage it when neighbour -> recovery.onMessage(from.validator(), at, it);
-            case Message.Heartbeat _ when !runsIt && !from.equals(self.peer()) -> whereabouts.tell(from, at);
-            case LaneMessage.Fetch it
-            when neighbour && runsIt ->
-                batchServer.onFetch(from.validator(), it, reply -> self.host().sendAt(from, at, reply));
-            case LaneMessage.Batches it
-            when from.equals(self.peer()) && self.former().equals(Optional.of(at)) -> onMessage(from, it);
-            default -> {}
         }
     }
 
@@ -273,12 +278,7 @@ public final class Validator {
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, whereabouts.of(from), it);
             case Message.Moved(List<Move> moves) -> whereabouts.learn(moves);
-            // What a process asks of itself is for the disk that it had before.
-            case LaneMessage.Fetch it
-            when from.equals(self.peer()) && self.former().isPresent() ->
-                self.host().sendAt(from, self.former().orElseThrow(), it);
-            case LaneMessage.Fetch it
-            when neighbour -> batchServer.onFetch(sender, it, reply -> self.send(from, reply));
+            case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
             case RollMessage it when neighbour && self.active() -> rolls.onMessage(sender, it);
             case RefillMessage it when neighbour -> refill.onMessage(sender, it);
             case HoldingsMessage it when neighbour -> onHoldings(sender, it);

@@ -165,12 +165,15 @@ enum Scene {
             case TWO_STARTS -> {
                 stage.listPlain(5_000);
                 Machine old = stage.machine(1);
-                stage.without((_, _, message) -> message instanceof RecoveryMessage.Ask ask && ask.boot().isPresent(), () -> {
-                    stage.takeOver(old, true);
-                    old.crash();
-                    old.start();
-                    stage.run(1_000);
-                });
+                stage.without(
+                        (_, _, message) -> message instanceof RecoveryMessage.Ask ask
+                                && ask.boot().isPresent(),
+                        () -> {
+                            stage.takeOver(old, true);
+                            old.crash();
+                            old.start();
+                            stage.run(1_000);
+                        });
                 stage.run(2_000);
                 stage.bid(2);
             }

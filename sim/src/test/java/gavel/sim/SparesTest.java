@@ -47,7 +47,9 @@ class SparesTest {
     @Test
     void withTenGoneNoSpareMovesAndTheOldDisksCanComeBack() {
         List<Machine> gone = kill(1, 10);
-        List<Machine> spares = gone.subList(0, 3).stream().map(old -> stage.takeOver(old, false)).toList();
+        List<Machine> spares = gone.subList(0, 3).stream()
+                .map(old -> stage.takeOver(old, false))
+                .toList();
         stage.run(5_000);
         assertThat(auction.isClosed()).isFalse();
         assertThat(spares)

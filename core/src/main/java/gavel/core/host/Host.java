@@ -56,7 +56,7 @@ public interface Host {
         return Address.LISTED;
     }
 
-    /** From now on {@link #send} reaches this peer there. */
+    /** From now on {@link #send} reaches this peer there, even if it is this very process. */
     default void route(Peer peer, Address address) {}
 
     /** Sends to one machine, which need not be the one that runs the process. It may be another of this very process. */

@@ -189,7 +189,7 @@ public final class Self {
         return others;
     }
 
-    /** Whom to ask for a batch. This process stands for the machine that it has taken over from, if that answers. */
+    /** Whom to ask for what proves itself. This process stands for the machine that it has taken over from, if that answers. */
     public List<Peer> holders() {
         List<Peer> holders = others();
         former.ifPresent(_ -> holders.addFirst(peer));

@@ -134,7 +134,7 @@ final class Backfill {
 
     /** Only the first shard is sure to have had every block, so another asks there too. */
     private List<Peer> sources() {
-        List<Peer> sources = new ArrayList<>(self.others());
+        List<Peer> sources = new ArrayList<>(self.holders());
         if (self.shard() != 0) {
             sources.addFirst(new Peer(self.validator(), 0));
         }

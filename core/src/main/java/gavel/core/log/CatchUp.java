@@ -62,9 +62,9 @@ final class CatchUp {
         this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, 8);
         this.serving = new PeerJobs(self.host(), Host.Priority.URGENT, 2);
         this.following = new Fetcher<>(
-                self, Duration.ofNanos(Timer.LOG_RESEND.ns()), links::ahead, height -> new FetchBlocks(height, true));
+                self, Duration.ofNanos(Timer.LOG_RESEND.ns()), this::ahead, height -> new FetchBlocks(height, true));
         this.listings = new Fetcher<>(
-                self, Timer.HISTORY_FETCH.duration(), self::others, height -> new FetchBlocks(height, false));
+                self, Timer.HISTORY_FETCH.duration(), self::holders, height -> new FetchBlocks(height, false));
         findMissingListings();
     }
 
@@ -82,11 +82,18 @@ final class CatchUp {
     /** Asks for the next blocks while any peer is ahead. */
     void advance() {
         long next = replica.height() + 1;
-        boolean behind = !links.ahead().isEmpty();
+        boolean behind = !ahead().isEmpty();
         following.dropIf(height -> !behind || height != next);
         if (behind) {
             following.want(next);
         }
+    }
+
+    /** The machine that this one takes over from sends no status, and may be the only one up that has a block. */
+    private List<Peer> ahead() {
+        return self.active() || self.former().isEmpty()
+                ? links.ahead()
+                : Stream.concat(links.ahead().stream(), Stream.of(self.peer())).toList();
     }
 
     /** While its parent feeds this process, the next block is probably on its way. If it is not, the next tick asks. */

@@ -37,7 +37,7 @@ final class SnapshotJoin {
         this.self = self;
         this.replica = replica;
         this.onInstalled = onInstalled;
-        this.fetcher = new Fetcher<>(self, Timer.HISTORY_FETCH.duration(), self::others, question -> question);
+        this.fetcher = new Fetcher<>(self, Timer.HISTORY_FETCH.duration(), self::holders, question -> question);
     }
 
     boolean downloading() {

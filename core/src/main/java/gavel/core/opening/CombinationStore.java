@@ -66,7 +66,7 @@ final class CombinationStore {
         this.fetcher = new Fetcher<>(
                 self,
                 Timer.COMBINATION_FETCH.duration(),
-                () -> self.others().stream()
+                () -> self.holders().stream()
                         .filter(peer -> !parts.peers().isLiar(peer.validator()))
                         .toList(),
                 chunk -> new Want(parts.auction(), chunk));

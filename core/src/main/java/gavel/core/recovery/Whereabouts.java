@@ -123,9 +123,7 @@ public final class Whereabouts {
     }
 
     private void route(Move move) {
-        if (!peer(move).equals(self.peer())) {
-            self.host().route(peer(move), move.address());
-        }
+        self.host().route(peer(move), move.address());
     }
 
     private static Peer peer(Move move) {

@@ -6,7 +6,6 @@ import gavel.core.lane.LaneStore;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.StoredBatch;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Serves stored batches to peers that missed them, of any auction, and during this process's own recovery too. */
 public final class BatchServer {
@@ -21,7 +20,7 @@ public final class BatchServer {
         this.jobs = new int[self.cluster().size() + 1];
     }
 
-    public void onFetch(int sender, LaneMessage.Fetch fetch, Consumer<LaneMessage.Batches> reply) {
+    public void onFetch(int sender, LaneMessage.Fetch fetch) {
         if (jobs[sender] == JOBS_PER_PEER) {
             return;
         }
@@ -29,7 +28,7 @@ public final class BatchServer {
         LaneStore disk = new LaneStore(self.store(), fetch.auction());
         self.host().work(Host.Priority.NORMAL, () -> read(disk, fetch), batches -> {
             jobs[sender]--;
-            reply.accept(new LaneMessage.Batches(fetch.auction(), fetch.batch(), batches));
+            self.send(sender, new LaneMessage.Batches(fetch.auction(), fetch.batch(), batches));
         });
     }
 

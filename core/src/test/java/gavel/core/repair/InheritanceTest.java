@@ -116,8 +116,7 @@ class InheritanceTest {
 
         Bench later = bench.restarted();
         assertThat(later.lanes.inheritance().memory(2, 2).promises()).hasSize(3).contains(one.promise());
-        new BatchServer(later.self)
-                .onFetch(4, new LaneMessage.Fetch(AUCTION, one.id(), 1), reply -> later.self.send(4, reply));
+        new BatchServer(later.self).onFetch(4, new LaneMessage.Fetch(AUCTION, one.id(), 1));
         later.run(0);
         assertThat(later.host.take(LaneMessage.Batches.class))
                 .flatMap(LaneMessage.Batches::batches)

@@ -222,7 +222,7 @@ public final class Network<M> implements AutoCloseable {
     }
 
     private Address address(Peer peer) {
-        return peer.equals(site.self()) ? site.address() : moved.getOrDefault(peer, Address.LISTED);
+        return moved.getOrDefault(peer, peer.equals(site.self()) ? site.address() : Address.LISTED);
     }
 
     private void forget(Route route) {
