@@ -274,6 +274,7 @@ public final class Validator {
             case ResultMessage it -> copier.onMessage(from, it);
             case SlotsMessage it -> otherShards.onMessage(from, it);
             case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
+            case Message.Lagging _ when neighbour -> self.strain().onLagging(sender);
             case Message.Ping(long sentNs) -> self.send(from, new Message.Echo(sentNs));
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, whereabouts.of(from), it);
@@ -289,6 +290,7 @@ public final class Validator {
             when neighbour && self.active() -> run(it.auction()).ifPresent(run -> run.onMessage(sender, it));
             case Message.Heartbeat _,
                     Message.Echo _,
+                    Message.Lagging _,
                     RecoveryMessage _,
                     RollMessage _,
                     RefillMessage _,
@@ -449,6 +451,7 @@ public final class Validator {
                 && runs.values().stream()
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.congestion().tick();
+        self.strain().needingRelief().forEach(laggard -> self.send(laggard, new Message.Lagging()));
         retireRuns();
         heap.apportion(log.ledger().accountCount());
         self.liveness()

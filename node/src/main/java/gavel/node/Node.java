@@ -121,7 +121,7 @@ public final class Node implements AutoCloseable {
             // On one core, a packet of its own delays every receipt more than the wait for a tick delays one message.
             core.thrift().exceptWhile(() -> workers.count() > 1 && monitor.closesWithin(Thrift.ENDS_BEFORE_A_CLOSE));
             CoresForReads forReads = new CoresForReads(workers, monitor::work);
-            server.budget().follow(forReads, forReads.leastBeforeBids());
+            server.budget().follow(forReads, forReads::leastBeforeBids);
             this.api = new Api(validator, core::arrive, server.budget(), metrics.bids(), requests);
             closers.push(api::close);
             core.execute(validator::start);

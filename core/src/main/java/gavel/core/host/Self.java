@@ -45,7 +45,7 @@ public final class Self {
                 .mapToObj(validator -> new Peer(validator, peer.shard()))
                 .toList();
         this.liveness = new Liveness(cluster, peer.validator(), host);
-        this.strain = new Strain(cluster, liveness);
+        this.strain = new Strain(cluster, liveness, host);
         this.congestion = new Congestion(this);
         this.closeTimes = new CloseTimes(host);
         this.heapSpace = new HeapSpace(host);

@@ -1,17 +1,30 @@
 package gavel.core.host;
 
 import gavel.protocol.Cluster;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 
 /** How slow this process's receipts are, for the work outside the lanes that must give way to them. */
 public final class Strain {
     private final Cluster cluster;
+    private final Host host;
     private final Liveness liveness;
     private long unackedNs;
     private volatile long receiptsTakeNs;
     private volatile long queuedNs;
     private volatile int laggards;
 
-    Strain(Cluster cluster, Liveness liveness) {
+    /** When each peer last said that this process lags, and when most had. */
+    private final long[] namedNs;
+
+    private volatile long laggedNs;
+
+    Strain(Cluster cluster, Liveness liveness, Host host) {
+        this.host = host;
+        this.laggedNs = longAgoNs();
+        this.namedNs = new long[cluster.size() + 1];
+        Arrays.fill(namedNs, laggedNs);
         this.cluster = cluster;
         this.liveness = liveness;
     }
@@ -43,6 +56,43 @@ public final class Strain {
     /** A bit for each validator that is late in the ticks, the lowest for validator 1. For any thread. */
     public int laggards() {
         return laggards;
+    }
+
+    /**
+     * The living laggards, while receipts are slow. One cannot tell by itself, since its delay may be in its packets. Call it with each
+     * heartbeat. Without a quorum nobody lags, and spares must be heard.
+     */
+    public List<Integer> needingRelief() {
+        if (!liveness.hasQuorum()) {
+            laggedNs = longAgoNs();
+            return List.of();
+        }
+        return receiptsTakeNs() <= Timer.STRAIN.ns()
+                ? List.of()
+                : liveness.living().stream()
+                        .filter(it -> (laggards >> (it - 1) & 1) == 1)
+                        .toList();
+    }
+
+    /** It takes the word of half of the living, and of more than may lie. Each names few, so most are never told. */
+    public void onLagging(int sender) {
+        long nowNs = host.monotonicNs();
+        namedNs[sender] = nowNs;
+        long naming = Arrays.stream(namedNs)
+                .filter(ns -> nowNs - ns < Timer.SILENCE.ns())
+                .count();
+        if (naming >= cluster.overlap() && 2 * naming >= liveness.living().size()) {
+            laggedNs = nowNs;
+        }
+    }
+
+    /** Whether its peers have lately said that this process holds up their receipts. For any thread. */
+    public boolean hasLaggedWithin(Duration time) {
+        return host.monotonicNs() - laggedNs < time.toNanos();
+    }
+
+    private long longAgoNs() {
+        return host.monotonicNs() - Duration.ofDays(1).toNanos();
     }
 
     public boolean hasSlowReceipts() {

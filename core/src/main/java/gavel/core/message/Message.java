@@ -12,6 +12,7 @@ public sealed interface Message
         permits Message.Heartbeat,
                 Message.Ping,
                 Message.Echo,
+                Message.Lagging,
                 Message.Moved,
                 OpeningMessage,
                 RecoveryMessage,
@@ -63,6 +64,10 @@ public sealed interface Message
             return true;
         }
     }
+
+    /** The sender's receipts are slow, and the receiver's ticks are among the latest that it gets. */
+    @Tag(172)
+    record Lagging() implements Message {}
 
     /** Some or all of the moves that the sender knows. */
     @Tag(4)

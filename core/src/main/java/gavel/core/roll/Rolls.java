@@ -150,7 +150,10 @@ public final class Rolls {
 
     private void call(Gathering gathering) {
         Kind kind = gathering.kind;
-        long periodNs = kind.periodNs * (kind == Kind.PUSH && self.strain().isHigh() ? STRAINED : 1);
+        // Every signer pays for each call. A bid that waits for one loses little beside its receipt's wait.
+        long periodNs = kind == Kind.PUSH
+                ? kind.periodNs * (self.strain().isHigh() ? STRAINED : 1)
+                : Math.clamp(self.strain().receiptsTakeNs() / 2, kind.periodNs, Timer.ROLL_ROUND.ns());
         long nowNs = self.host().monotonicNs();
         gathering.nextNs = nowNs + Math.max(gathering.nextNs - nowNs, -BURST * kind.periodNs) + periodNs;
 

@@ -14,6 +14,9 @@ public final class CoresForReads implements DoubleUnaryOperator {
     /** They always have this part of the cores. Their packets can cost as much again. */
     private static final double FLOOR = 1.0 / 16;
 
+    /** Enough for probes and the exchange's orders, since addresses take turns. */
+    private static final double CORES_OF_A_LAGGARD = 1.0 / 32;
+
     /** They leave this part idle, which is more than {@link SpareCores} does, so that the two do not compete for it. */
     private static final double IDLE = 1.0 / 4;
 
@@ -26,7 +29,10 @@ public final class CoresForReads implements DoubleUnaryOperator {
         BIDDING,
 
         /** Receipts are slow, or bids are being opened. */
-        PRESSING
+        PRESSING,
+
+        /** This process holds up everyone's receipts. New clients then find the others quicker, and go there. */
+        LAGGING
     }
 
     private final CpuTimes times = new CpuTimes(Path.of("/proc"), CpuTimes::ownNs);
@@ -36,6 +42,7 @@ public final class CoresForReads implements DoubleUnaryOperator {
     private long lookedNs = System.nanoTime();
     private long biddingUntilNs = lookedNs;
     private long countedNs;
+    private Work latest = Work.NONE;
 
     public CoresForReads(Workers workers, Supplier<Work> work) {
         this.cores = workers.count();
@@ -43,9 +50,9 @@ public final class CoresForReads implements DoubleUnaryOperator {
         this.work = work;
     }
 
-    /** What is always there for a new command's handshake and roll, without which it cannot bid. A standard day's peak needs half. */
+    /** What is there for a new command's handshake and roll, without which it cannot bid. A standard day's peak needs half. */
     public double leastBeforeBids() {
-        return 2 * FLOOR * cores;
+        return latest == Work.LAGGING ? 0 : 2 * FLOOR * cores;
     }
 
     @Override
@@ -58,6 +65,7 @@ public final class CoresForReads implements DoubleUnaryOperator {
         lookedNs = nowNs;
 
         Work now = work.get();
+        latest = now;
         biddingUntilNs = now == Work.BIDDING ? nowNs + BIDDING_LASTS_NS : biddingUntilNs;
         return of(
                 now == Work.NONE && biddingUntilNs - nowNs > 0 ? Work.BIDDING : now,
@@ -78,6 +86,7 @@ public final class CoresForReads implements DoubleUnaryOperator {
             case NONE -> Double.POSITIVE_INFINITY;
             case BIDDING -> Math.max(Math.max(idleOnly, 2 * FLOOR * cores), (free + background) / 2);
             case PRESSING -> idleOnly;
+            case LAGGING -> Math.max(CORES_OF_A_LAGGARD, free - IDLE * cores);
         };
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.DoubleUnaryOperator;
 
 /**
@@ -47,7 +48,7 @@ public final class ReadBudget implements AutoCloseable {
     private final Clock clock;
     private final Tier beforeBids = new Tier();
     private final Tier others = new Tier();
-    private volatile double leastBeforeBids;
+    private volatile DoubleSupplier leastBeforeBids = () -> 0;
     private volatile DoubleUnaryOperator coresAfter = _ -> Double.POSITIVE_INFINITY;
     private double cores = Double.POSITIVE_INFINITY;
     private long dividedNs;
@@ -67,7 +68,7 @@ public final class ReadBudget implements AutoCloseable {
      *
      * @param leastBeforeBids the cores that the work which bids wait for may use, however small the budget
      */
-    public void follow(DoubleUnaryOperator coresAfter, double leastBeforeBids) {
+    public void follow(DoubleUnaryOperator coresAfter, DoubleSupplier leastBeforeBids) {
         this.leastBeforeBids = leastBeforeBids;
         this.coresAfter = coresAfter;
     }
@@ -109,7 +110,7 @@ public final class ReadBudget implements AutoCloseable {
     private synchronized void divide(double budget) {
         long nowNs = clock.nowNs();
         others.divide(Math.max(budget - beforeBids.coresUsed(), budget / 2), nowNs);
-        beforeBids.divide(Math.max(budget, leastBeforeBids), nowNs);
+        beforeBids.divide(Math.max(budget, leastBeforeBids.getAsDouble()), nowNs);
         cores = budget;
         dividedNs = nowNs;
         dividing = false;

@@ -15,6 +15,12 @@ class CoresForReadsTest {
     }
 
     @Test
+    void aLaggardHasNextToNothingButItsIdleCores() {
+        assertThat(CoresForReads.of(CoresForReads.Work.LAGGING, 4, 0.5, 0)).isEqualTo(1.0 / 32);
+        assertThat(CoresForReads.of(CoresForReads.Work.LAGGING, 4, 3.5, 0)).isEqualTo(2.5);
+    }
+
+    @Test
     void theyUseIdleCores() {
         assertThat(CoresForReads.of(BIDDING, 4, 3.5, 0)).isEqualTo(2.5);
         assertThat(CoresForReads.of(PRESSING, 4, 3.5, 0)).isEqualTo(2.5);

@@ -36,7 +36,7 @@ class HandshakeStormTest {
         try (HttpsServer server = new HttpsServer(site)) {
             server.listen(_ -> {}, _ -> {});
             shakeHands(tls, site.listenHost(), port);
-            server.budget().follow(_ -> 0.01, 0);
+            server.budget().follow(_ -> 0.01, () -> 0);
             while (server.budget().cores() > 1) {
                 shakeHands(tls, site.listenHost(), port);
             }

@@ -84,7 +84,7 @@ class ReadBudgetTest {
                     toldUsed = used;
                     return cores;
                 },
-                0.5);
+                () -> 0.5);
     }
 
     @Test
