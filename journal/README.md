@@ -70,6 +70,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Slabs](slabs.md) | the collector never copies a day's rows and entries |
 | [One table of entries](one-table.md) | a slot, a key and a line are each looked up once |
 | [Spares](spares.md) | a process moves by its validator's signature, and peers register one start for each boot |
+| [When a spare steps in](fencing.md) | fences, turns and vacancies, and how six spares once got in |
 | [Restarts](restarts.md) | a start files its bids again, and keeps no checkpoint |
 | [Archiving on a running validator](live-archiving.md) | the process lends its store to the command |
 | [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |

@@ -13,6 +13,7 @@ import gavel.protocol.file.ClusterFile;
 import gavel.wire.Digest;
 import java.io.UncheckedIOException;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One process's place in a cluster, with the keys to it.
@@ -25,7 +26,12 @@ public record Seat(Cluster cluster, Site site, SigningKey identity, KeyShare sha
         KeyFolder keys = KeyFolder.open(config.keys());
         KeyShare share = keys.share(cluster);
         Peer self = config.peerIn(cluster, keys);
-        TlsIdentity tls = Certificates.naming(cluster.roster().member(self.validator()), keys.tls());
+        TlsIdentity tls = Certificates.naming(
+                Stream.concat(
+                                cluster.roster().member(self.validator()).endpoints().stream(),
+                                config.endpoint().stream())
+                        .toList(),
+                keys.tls());
         Site site =
                 new Site(cluster.roster(), self, tls, cluster.id(), config.listen()).at(new Address(config.endpoint()));
         return new Seat(cluster, site, keys.signingKey(), share, next -> {

@@ -59,17 +59,17 @@ public final class Certificates {
     }
 
     /**
-     * The same key, under a certificate that also names the member's present hosts. It is the same at every start, so
+     * The same key, under a certificate that also names the hosts of these endpoints. It is the same at every start, so
      * that a copy of it stays good though it is stored nowhere.
      */
-    public static TlsIdentity naming(Roster.Member member, TlsIdentity tls) {
+    public static TlsIdentity naming(List<Roster.Endpoint> endpoints, TlsIdentity tls) {
         X509Certificate old = tls.x509();
         X509CertificateHolder parsed = new X509CertificateHolder(Certificate.getInstance(tls.certificate()));
         List<GeneralName> had =
                 List.of(GeneralNames.fromExtensions(parsed.getExtensions(), Extension.subjectAlternativeName)
                         .getNames());
         List<GeneralName> wanted = Stream.concat(
-                        had.stream(), member.endpoints().stream().map(endpoint -> name(endpoint.host())))
+                        had.stream(), endpoints.stream().map(endpoint -> name(endpoint.host())))
                 .distinct()
                 .toList();
         return had.containsAll(wanted)

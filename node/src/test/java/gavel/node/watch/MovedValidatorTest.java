@@ -52,11 +52,11 @@ class MovedValidatorTest {
         KeyFolder keys = KeyFolder.create(folder, List.of("old.example"));
         Roster.Member stayed = keys.member("a", List.of(new Roster.Endpoint("old.example", 1, 2)));
         Roster.Member moved = keys.member("a", List.of(new Roster.Endpoint("new.example", 1, 2)));
-        TlsIdentity issued = Certificates.naming(moved, keys.tls());
+        TlsIdentity issued = Certificates.naming(moved.endpoints(), keys.tls());
 
-        assertThat(Certificates.naming(stayed, keys.tls()).x509())
+        assertThat(Certificates.naming(stayed.endpoints(), keys.tls()).x509())
                 .isEqualTo(keys.tls().x509());
-        assertThat(Certificates.naming(moved, keys.tls()).x509()).isEqualTo(issued.x509());
+        assertThat(Certificates.naming(moved.endpoints(), keys.tls()).x509()).isEqualTo(issued.x509());
         assertThat(issued.pin()).isEqualTo(moved.tlsPin());
         issued.x509().verify(keys.tls().x509().getPublicKey());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Fault;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TimelineTest {
@@ -25,6 +26,23 @@ class TimelineTest {
 
         assertThat(timeline.hadSteadyQuorum()).isFalse();
         assertThat(timeline.resultsDueMs()).isEmpty();
+    }
+
+    @Test
+    void resultsAreDueFromTheCloseIfTwoSparesCanMakeAQuorumButBidsAreNot() {
+        Day day = new Day(Day.VERSION, 21, 14, -10_000, 60_000, null, null);
+        Timeline nine = new Timeline(day, List.of(fence(9)));
+
+        assertThat(nine.resultsDueMs()).hasValue(Timeline.RESULTS_WITHIN_MS);
+        assertThat(nine.quorumSinceMs(20_000)).isZero();
+        assertThat(nine.tookBids(-3_000, -2_000)).isTrue();
+        assertThat(nine.tookBids(-900, -800)).isFalse();
+        assertThat(new Timeline(day, List.of(fence(10))).resultsDueMs()).isEmpty();
+    }
+
+    private static Fault fence(int machines) {
+        List<Integer> validators = IntStream.rangeClosed(1, machines).boxed().toList();
+        return new Fault(-1_000, Fault.Action.FENCE, validators, List.of(), "", List.of(1));
     }
 
     private static Fault kill(int validator, int shard) {
