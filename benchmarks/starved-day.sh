@@ -5,7 +5,8 @@
 #     benchmarks/starved-day.sh VALIDATORS_CORES LOADS_CORES [OPTIONS OF gavel workload]
 #     benchmarks/starved-day.sh 0-2 3-15 --validators 10 --scale 0.04 --accounts 2400 --seconds 40
 #
-# With COMMANDS=10, small accounts give ten times the usual 2.3% of the rows by cold commands. JVM_FLAG is for the validators.
+# With COMMANDS=10, small accounts give ten times the usual 2.3% of the rows by cold commands. JVM_FLAG is for the validators,
+# and FIRST_FAULT is a further row for the top of faults.csv.
 set -euo pipefail
 gavel=${GAVEL:-./gavel}
 starved=$1
@@ -20,6 +21,9 @@ traffic() {
 }
 
 "$gavel" workload "$work/day" --real --late 1 "$@" >&2
+if [[ -n ${FIRST_FAULT:-} ]]; then
+  sed -i "1a $FIRST_FAULT" "$work/day/faults.csv"
+fi
 awk -F, -v OFS=, -v times="${COMMANDS:-0}" '
   NR == FNR { rows[$2]++; all++; next }
   FNR > 1 && times > 0 && $NF != "process" {

@@ -34,6 +34,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The oldest first](oldest-first.md) | past capacity entries wait in order, and the lanes keep abreast |
 | [Slow rounds](slow-rounds.md) | a slow disk or voter lengthens a round without shrinking it, and a bid that was held up keeps its place |
 | [One budget for reads](read-budget.md) | handshakes, reads and pushes share what bids leave, and readers take no bidder's connection |
+| [Cold commands in the rush](cold-commands.md) | a command reads once however slow the cluster is, and a laggard sheds its new clients |
 | [What admission cannot mend](limits-of-admission.md) | why some limits of room and order stay |
 | [Room](room.md) | a shard has one limit, shared out between validators and accounts |
 | [Revisions](revisions.md) | a bid's changes are numbered, so that the latest stands |

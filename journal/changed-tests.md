@@ -373,3 +373,18 @@ The test now demands that it is absent, and that no listing is begun. No second 
 
 Both of the oracle's lots now have a border, so its listings have other ids. `Hearing.isLive` looks at each line of an instruction, which is the same for all but a border's book.
 `Carrying` lets `bid again` go on after a border's book that was to change no waiting bid. [Both changes followed failures](firm.md#a-book-for-one-border) of the new verb. No second reader has checked them yet.
+
+## The tests that had given way are back
+
+| test | now |
+| --- | --- |
+| `SlowQuorumTest`, syncs of 2 s | marked as expected to fail. The earliest miss is due 5.0 s before the close, against a bound of 4.3. A window of 24 batches and 4.5 s gave 4.8, and was not kept |
+| `SlowQuorumTest`, starved survivors | passes: 71 missed, the earliest at 652 ms, against a bound of two pauses and 300 ms. The first form was never committed, so this one follows its description. Two other timings, under that wider window, gave 618 and 642 ms |
+| `ClientPolicyTest`, 99% under 500 ms | passes, beside the later bound on all |
+| `RehearsalTest.alsoWithColdCommands` | its first form, beside the one without commands. It passes on 32 shared cores, and fails on four starved ones. It is not marked, since a mark fails where it passes |
+| the client's `StandbyTest` | the first form is marked as expected to fail: a fifth copy follows four that have no notice. The passing case bounds the copies until 440 ms again, if they have their notices |
+
+Two things in the rehearsal changed after a day had failed, and want a second reader.
+
+- A command that repeats a withdrawal across the close is rightly told that it is done, if the earlier one counts. The check called that "acknowledged and not revealed". It now takes such an answer for "it stood already", which must be true of the line's last counted row.
+- A cold account's row that goes back to an earlier amount of its line goes by `bid put`. `bid place` stops it by design, and the check called that "passed over".

@@ -64,6 +64,24 @@ All ten validators share those few cores from 30 s before the close. Each cell i
 A run that ended took 131 to 138 s, most of it the warm-up, so those that were stopped were at least 12 s slower. With three cores, nearly all that missed were due in the last 700 ms, and the dials fell back within 3 s of the close.
 **It is not shown that half as much again as the capacity degrades gently:** the capacity was not measured, and two cores gave no figure. One machine also has no tunnel, whose cost for each packet fed the real storm.
 
+## Ten times the readers, and a flood
+
+Four cold validators shared 8 cores of a quiet EPYC without AVX-512, and the load had 24, at d923b385. The day had 60,000 bids in 32 s:
+`JVM_FLAG=-Dgavel.cold=true benchmarks/starved-day.sh 0-7 8-31 --validators 4 --threshold 3 --scale 0.04 --seconds 32`, with seeds 310 and 311. `COMMANDS=10` has ten times the rows come by cold commands,
+and `--faults strangers` gives each validator 200 connections that read shares and 64 that shake hands without end.
+
+| | missed | programs' median, ms | their rush wait | cold commands' 99% | results, s | dials a second, at the most |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm | 0; 0 | 37; 32 | 653; 634 | 678; 613 | 1.2; 1.0 | 153; 108 |
+| ten times the commands | 1; 0 | 47; 36 | 793; 535 | 958; 605 | 1.9; 1.6 | 1,386; 1,182 |
+| strangers | no figure; 0 | 72 | 598 | 1,112 | 1.5 | 1,988; 2,310 |
+
+The one miss was a real process's, due 2.1 s before the close. The first run with strangers was ended by the benchmark's limit of 120 s, after its close. The second took 118 s.
+So a flood doubles the usual wait and cost no bid here. The validators had cores to spare, and one machine has no tunnel. On full machines it is not shown, and `StrangersTurnsTest` still has two marked cases.
+Ten times the *watchers* was not played, since a load host may not open that many files.
+
+Handshakes, signatures and extracts [now go first](cold-commands.md), which lets a flood of them take an eighth of the cores where it took a sixteenth.
+
 ## Options that were not built
 
 | option | why not |

@@ -220,7 +220,16 @@ greedy accounts spend the cores. So the early refusal goes only to the connectio
 
 ### Why it is still not one pool
 
-6.0.0 was to reduce this to an allowance, a kept withdrawal and one common pool, and so close the known issues. That was weighed on paper, and nothing was built. Each of the other places is held by a test of something that traders now have.
+6.0.0 was to reduce this to an allowance, a kept withdrawal and one common pool, and so close the known issues. That was built (cda50165, half as long) and reverted.
+An account may have a part of the free pool while its funds back it, and a 500th otherwise. These are `RoomTest`'s 42 cases, of which today's rule fails the 4 marked ones:
+
+| the part | cases that now fail | marked ones that now pass | for example |
+| --- | --- | --- | --- |
+| a sixth | 20 | 2: changes after greedy ones, and nobody sent elsewhere | a hundred rich accounts cost even the smallest traders bids, and a trader that has used its room can lower no price |
+| a 40th | 25 | 1: changes after greedy ones | with nobody greedy and 7 down, a day whose early bids come alone loses 55,269 |
+| a 140th | 30 | none | with nobody greedy and 7 down, a standard day loses 63,370 bids |
+
+None closes the issues of the rich hundred or of lone withdrawals, and all lose the empty book as a last resort. Each of the other places is held by a test of something that traders now have.
 
 | rule | what it would cost |
 | --- | --- |
@@ -230,4 +239,5 @@ greedy accounts spend the cores. So the early refusal goes only to the connectio
 | changes in the same pool as bids | an account that has used its part could no longer lower a price |
 | lone withdrawals wait for each other, by the time that is left | no withdrawal would be refused, but one could wait over a minute on the day before the close |
 
-[The limits](limits-of-admission.md#room) follow from a shard's size, so no rule of sharing removes them. Two things would: batches' headers off the heap, and allowances that follow each account's last auction by default.
+[The limits](limits-of-admission.md#room) follow from a shard's size, so no rule of sharing removes them. Two things might: batches' headers off the heap, and allowances that follow each account's last auction by default.
+The second was weighed again. What a hundred greedy accounts took on one day would be kept for them on the next, so one attack would cost two days.

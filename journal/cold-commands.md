@@ -1,0 +1,67 @@
+# Cold commands in the rush
+
+## The problem
+
+On the real day with 7 validators silent from 3 s before the close, cold commands had 45% of the misses with 2% of the rows. On the calm day 221 missed, and 201 bids were passed over.
+The reports' waits by second showed more than the totals had. With 7 silent, no command that was due in the third second before the close got in, and three quarters of the second before that waited for the result.
+So silent validators' addresses were not the main cause, since two commands in three meet none.
+
+## The causes
+
+The load host now logs when a slow command had its first read, when it had stored its entry, and when it had its answer. The second step, which should ask nothing, took 2 s of a starved command's 3.4.
+
+| cause | remedy |
+| --- | --- |
+| An extract served the command only within 1 s of its *question*. A slower one was thrown away, and the command read again | the second counts from its arrival |
+| A reading of the time that took over 1 s was taken once more, by another roll | not in the last two minutes, unless the order against another machine is unclear |
+| A command that overlapped another asked 7 validators for that one's receipt, before sending | in the last two minutes, an entry that this machine sealed in the last 5 s is left to its own command |
+| A roll's jobs queued with the checks of batches, and after the close behind the whole opening | they are urgent, one at a time |
+| Handshakes had an equal part of a budget that was at its floor | they, the questions' signatures and the extracts go first, and may always have an eighth of the cores |
+| A reader waited 300 ms for a silent validator, and then asked both it and the next | it dials on after 150 ms, and asks only the first that opens |
+| A validator that said it was at work was given 1.5 s, and one whose call had failed was never asked again | 0.6 s, doubling twice; and again once all eight have been asked |
+| The rehearsal gave `bid place` an amount that its line had had before, which it rightly stops as a stale file | such a row goes by `bid put`. These were the bids that were "passed over" minutes before the close |
+
+The first three each made a slow cluster's load grow with its slowness.
+
+## The figures
+
+Separate machines, one run each, on different machines and with other changes in between. So no remedy's gain is known alone.
+
+| cold commands, without the 50 accounts that start processes | fb01c08a | 3bb8cc3c |
+| --- | --- | --- |
+| calm: missed; 99%; requests; connections | 188; 4.1 s; 6.1; 2.0 | 4; 1.5 s; 3.6; 1.25 |
+| 7 silent: the same | 1,210; 21 s; 5.9; 2.1 | 203; 6.4 s; 3.6; 1.4 |
+
+The second day with 7 silent had three starved survivors where the first had one, and missed 15,474 bids in all where the first missed 2,729.
+
+In `RehearsalTest.alsoWithColdCommands`, on four starved cores, the first three remedies together took the second step from about 2 s to about 0.1 s. The test passes on 32 cores, and still fails on those four.
+On a busy shared machine, 7 validators with 2 silent showed no gain from the next four remedies: 13 of 6,087 commands missed before, and 15 after. Their rolls never took a second, so that day did not have the fault.
+
+**The targets were missed:** none missed, and 99% within 1 s. A calm command needs nine round trips of 20 ms at the least: two for the handshake, two for each roll and three for the receipt.
+It takes 550 ms, of which about 150 are waits for the next call, about 140 are calls and votes that wait for a tick, and about 60 are the receipt's own ticks. Those shares are by count, and were not timed.
+Calls could be sooner only by being more, and each costs every signer. Real processes miss for another reason: a JVM that starts at low priority on a full load host needs most of the 2 s.
+
+## A starved validator that every quorum needs
+
+On the second day, outlooks had steered bids off the three starved survivors, which sent 13,000 segments a second where the others sent 75,000. But new clients have heard no outlook.
+Each of the three still shook 140 hands a second and called rolls, with 1.8 cores left to it. Urgent workers took 0.3 of those, where they had taken about 0.15 before they had the rolls.
+
+Peers whose receipts are slow now tell their laggards so. One that hears it from half of the living keeps a 32nd of a core for handshakes and reads, and readers dial past it.
+Calls are also half a receipt's wait apart, between 150 and 500 ms.
+
+| option | why not |
+| --- | --- |
+| it judges its own lateness | its delay was mostly in its packets, and a process cannot see that |
+| it goes by stolen time | if all are short, all would shed |
+| it refuses connections | a spare's probe, or an urgent order, would take it for gone |
+
+Liars cannot name a validator alone. With honest peers' help they can name some that are nearly the latest, which costs those only their new clients.
+
+## Wrong guesses
+
+- That a TCP handshake tells dead from busy. A paused process's kernel completes it, and so does the rehearsal's silence.
+- That waiting for ticks made rolls slow with 7 silent. Nothing rides once ticks are 60 ms apart.
+
+## Tests
+
+`RollLiarsTest`, `ExtractsTest`, `ReadBudgetTest`, `StrainTest` and `RehearsalTest`. Nothing but the last shows the extract's second, or the roll's priority.
