@@ -12,7 +12,7 @@ set -euo pipefail
 gavel=target/gavel/bin/gavel
 validators=${VALIDATORS:-21}
 read -r -a day_options <<<"${DAY:---scale 10}"
-read -r -a list_options <<<"${LIST:---opens-in 40 --warm-within 90}"
+read -r -a list_options <<<"${LIST:---opens-in 65 --warm-within 90}"
 
 slice() { awk -v host="$host" '$0 == host { print NR - 1 }' "$run/loads"; }
 is_among() { grep -qxF "$host" "$run/$1"; }

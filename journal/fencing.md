@@ -30,7 +30,7 @@ with fences that take 16 s and end together, all 8 spares went in. So a fence th
 leaves no room for any liar. Time cannot bound that, so each process now has two `Vacancies`, and after its fence a spare needs one from over two thirds of those that answer. The same day then had two spares, and seven were refused.
 
 A grant lapses after 30 s and is not renewed for 5 minutes. So a spare that dies, or a pair of liars, holds the others up for 30 s and not for good. The price is that the bound is two in any 30 s:
-spares that stay unheard for longer are followed by two more. `validator replace` asks for no vacancy. The seven that were refused had fenced their machines, which were silent already.
+spares that stay unheard for longer are followed by two more. Four liars that grant every request can also let three in, which [rule 6](spares.md#the-rules) keeps safe. `validator replace` asks for no vacancy. The seven that were refused had fenced their machines, which were silent already.
 Asking before the fence would spare those, but two fences that fail would then hold both vacancies.
 
 ## What a takeover takes

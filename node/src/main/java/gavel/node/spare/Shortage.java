@@ -51,7 +51,7 @@ record Shortage(int validators, int quorum, List<Integer> silent, int idle) {
                         : RECOVERY.plus(TURN.multipliedBy(place)));
     }
 
-    /** Each process has two vacancies, so no three spares can each get over two thirds of these answers. */
+    /** Each process has two vacancies, so three spares can each get over two thirds of these answers only if some lie. */
     static boolean isGranted(List<Boolean> answers) {
         return 3L * Collections.frequency(answers, true) > 2L * answers.size();
     }
