@@ -86,12 +86,63 @@ A desk also waits for the end by pushes whenever a page is open. Neither change 
 
 Rolls go on through the opening. Each desk made 41 requests on 9 new connections after the close, probably most of them to read its statement by a search. And 26 of 364 real commands missed, one after waiting 14 s, for no traced cause.
 
+## What readers cause around a close
+
+I counted each request of a load host by its path and its second, on days of 160 to 800 accounts and four validators. The machine was far too busy for any wait to mean something.
+
+| kind | before | now |
+| --- | --- | --- |
+| a page's read of its statement | a question each minute and at each stage, a retry every 5 s, and then a quorum | none. It shows the folder, and the time up to which that is whole |
+| a page's funds under a credit limit | a question at each change | none |
+| pushes to programs | none from 15 s before the close until 8 s after, and then all at once | none until the settlement, and then over eight scans |
+| pushes to pages in the last 5 s and the opening | 25 changes a second, and every overdue page in each call | 2 changes and at most 64 pages a second |
+| questions for the receipts of pushed entries | for each that another process of the folder had on its way | only for other machines' entries, and none from 3 s before the close |
+| the request for awards | all in the instant of the close. Each visited three threads, the core's among them | 0.4 to 1 s after it. All but four a second wait on the event loop |
+| a late result | a poll each 4 s at alternate validators, more for each late notice, and up to 8 at once from 12 s | one poll each 4 s at one validator, which shows a shared extract |
+| a second reading of the time after a slow one | one more question | none from 15 s before the close |
+| a reader whose roll fails | a quorum after 9 s | one more validator after 3, 6 and 6 s |
+| a desk after the settlement | a search at 14 validators, with 9 dials | its lot, its rows and its awards, from one |
+| chaining an entry, at every validator | 2.2 µs | 1.2 µs, in the last third of 1.5 million entries, by thread time. Only this was timed alone |
+
+**Two guesses were wrong.** Pushes were not the 16,000 extra segments, since they are about 65 a second at a validator. Those are bids on their own connections, and cold commands' handshakes.
+And the 831,000 requests of waiting desks were mostly, it seems, the search after the settlement: the count ran until the last account had its awards, which on that day was after it.
+
+On 21 machines, one run each, with other changes to the rush and the opening in the same build (3bb8cc3c):
+
+| | fb01c08a | 3bb8cc3c |
+| --- | --- | --- |
+| calm: desks' requests and connections after the close | 53,000; 11,000 | 17,000; 14 |
+| calm: all have their awards after the result, ms | 1,090 | 818 |
+| calm: cores that make shares ahead in the last second | 0.08 | 0.38, and 0.91 on the bare day |
+| calm: results, s | 4.5 | 2.97 |
+| 7 silent: desks' requests and connections after the close | 831,000; 118,000 | 192,000; 26,000 |
+| 7 silent: results, s | 15.9 | 15.9 |
+
+**With 7 silent that was no cure.** Two survivors had lost two cores to other tenants, and every roll needs all 14. So calls failed, and with them the proofs of the delay.
+A failed call was worked out six times, and each scan put all overdue pages in the next. By count that is the 0.35 core of urgent work that the opening lost. After 9 s about 4,000 cold commands turned to quorums.
+Now a round with the heights and the block of the last costs nothing, pushes that are under way count against the next scan, and a call with no key waits for no batch.
+
+I then silenced one of four validators, and let another run 3% of the time from 1.5 s before the close, with 160 accounts. Results took 14.7 s on b7aea572 and 11.1 s on 0d837ac5, one run each.
+From 9 to 12 s after the close b7aea572 made 111 requests to quorums and 239 dials, and the new build none and 57. The silent validator's dials are among those.
+
+| not built | why |
+| --- | --- |
+| One roll shared by all validators | A signer's work for a round is about 230 µs, so the last second's calls take about 0.08 core, and their askers 0.04 more. Sharing would save part of the first, and cost every cold command two hops and a liar's turns |
+| Awards in the watch's stream | A client still needs a sign of life from its validator after the close, which is as many packets as a request and its notice |
+| One request that is held for a minute, with proofs as notices | It saves one segment in 4 s for each reader, and only on late days. Cancellations and dead connections are found by the renewal |
+| No roll at all during an opening | The last commands' reads and every `bid list` would wait for the result. Another auction may be open, too |
+| Chains that are hashed only when somebody asks | The entries of a large day have left memory by then, so one question would read the disk at every signer |
+
 ## What remains of the old way
 
-`EntrySearch`, `Findings`, `SlotPrefixes`, `EntryQuestion`, `CheckedAskers` and `OwnEntryRoute` stay. They serve ended auctions, whose lanes have left memory and of which a cancelled one has no agreed end.
-They also serve a folder that is thousands of entries behind and skips old books, and any reader while no roll can be made. So the source has grown by about 2,400 lines. `QuorumWatch` and the desk's glances are gone.
+`EntrySearch`, `Findings`, `SlotPrefixes`, `EntryQuestion`, `CheckedAskers` and `OwnEntryRoute` stay. A settled auction is in a push only for the 10 s that its lanes stay in memory. These cannot go by an extract:
 
-After a settlement each open desk still searches its entries once, at 14 validators.
+- A cancelled auction has no agreed end, so signers would differ for good.
+- A settled one that has left memory would have to be chained again from 14 disks, some of which may have archived it. A cluster that has handed over cannot tell who may read.
+- A folder that is thousands of entries behind skips old books, and a chain cannot be checked with gaps.
+- In an outage no roll can be made, and the validators that answer can still show entries.
+
+`LeafIndex` is no part of the search: admission finds copies with it. `HeadTable`'s index of keys also serves the audit, which has no table of entries.
 
 ## TypeScript
 
@@ -104,3 +155,7 @@ It reads the time, the auction and up to 4,096 entries by an extract, and has no
 
 `web/scripts/measure-book.ts`, with four validators on the same four busy cores, sealed 10,000 rows in 6.4 s, placed them in 4.1 s and listed them in 5.9 s, in one run. The targets of 5 s were missed.
 A row takes five multiplications and a signature, which are 0.43 ms at best, so sealing alone needs 4.3 s on one thread. Three of the five have a fixed base for which libsodium keeps no table. Going further takes workers, or our own kernel.
+
+The arithmetic now goes in batches, which up to seven workers share with the caller's thread through shared memory, so the calls stay synchronous. A list of up to 16,384 entries comes in one extract, where it was a search.
+Receipts are checked by libsodium, and neighbouring paths share their hashes. On the same four busy cores sealing, placing and listing went from 5.9 to 7.5, 4.4 to 4.8 and 5.4 to 6.7 s (two runs) to 3.1 to 3.5, 2.7 to 3.7 and 2.6 to 3.3 s (three).
+So the list meets its target, and the book's 6 s do not. Members with hashed keys and no proof would take a quarter of the time, and [were undone for secrecy's sake](sets-review.md).

@@ -97,6 +97,11 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "core.roll.RollSigner",
                             "vote(roll, call.wallNs, boots)",
                             "vote(roll, self.host().wallNs(), boots)"),
+            bug("a roll that shows a settled auction as empty", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
+                    .in(
+                            "core.roll.Clerk",
+                            "now.put(replica.auction(), chainsOf(replica))",
+                            "now.put(replica.auction(), isUnsettled(replica) ? chainsOf(replica) : new Chains(0, gavel.protocol.bid.PagedRows.Overflow.NONE))"),
             bug("a roll that does not depend on the question", EXTRACTS_ARE_CURRENT + ": an old extract")
                     .in("protocol.roll.RollQuestion", "SALT.hash(nonce, serial)", "SALT.hash(serial)"),
             bug("a roll that does not cover the auctions", EXTRACTS_ARE_CURRENT)
