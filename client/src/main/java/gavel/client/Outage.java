@@ -26,17 +26,15 @@ public record Outage(int shard, int voting, int quorum, List<String> missing) {
 
     /** None if no validator answers at all, since it is then this machine that may be cut off. */
     public static List<Outage> find(Client client) {
-        List<Outage> found = Futures.join(
-                        Futures.all(IntStream.range(0, client.cluster().shards())
+        int shards = Futures.join(client.placements().lookAgain()).shards();
+        List<Outage> found =
+                Futures.join(Futures.all(IntStream.range(0, shards)
                                 .mapToObj(shard -> find(client, shard))
                                 .toList()))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-        return found.stream().filter(outage -> outage.voting == 0).count()
-                        == client.cluster().shards()
-                ? List.of()
-                : found;
+                        .stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+        return found.stream().filter(outage -> outage.voting == 0).count() == shards ? List.of() : found;
     }
 
     @Override
