@@ -149,7 +149,7 @@ public final class Checker implements FirmLanes {
         boolean isPressed = !isLate && isPressed();
         while (jobs < (isLate ? self.host().workers() : jobsBesideReceipts(isPressed))) {
             Load load = take(
-                    (lane, number) -> isLate || isPressed ? vouchers.isChecker(lane) : !vouchers.await(lane, number));
+                    (lane, number) -> (isLate || isPressed) ? vouchers.isChecker(lane) : !vouchers.await(lane, number));
             if (load.isEmpty() && isLate) {
                 // Results wait, so no worker waits for the peers' word.
                 load = take((_, _) -> true);

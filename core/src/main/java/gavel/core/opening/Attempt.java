@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * whom it has asked, and a member that was replaced is asked again only after all who were replaced less often.
  */
 final class Attempt {
+    /** So many heads cost a quorum more than a round of messages does. */
+    private static final int WORTH_ASKING_AGAIN = 4;
+
     private final ChunkState state;
     private final Places skipped;
     private final Form form;
@@ -90,12 +93,19 @@ final class Attempt {
                 || !skipped.hasAll(parts.heads().forbidden(state.id));
     }
 
-    /** Share work may have stood still for the last seconds of bidding, while links took most of its heads away. */
+    /**
+     * Whether links have taken enough of its heads away to ask again, which costs a trip and no share twice. Until the heads
+     * are final that could happen many times, so it takes more.
+     */
     boolean isStale() {
-        return proposals == 0
-                && 2 * shares.size() < self.cluster().quorum()
-                && parts.turns().closed()
-                && 5 * state.headCount(parts.heads()) < 4 * (state.source.size() - skipped.count());
+        if (proposals > 0 || !parts.turns().closed()) {
+            return false;
+        }
+        int asked = state.source.size() - skipped.count();
+        int needless = asked - state.headCount(parts.heads());
+        return parts.finder().isFinal()
+                ? shares.size() < self.cluster().quorum() && needless > Math.max(WORTH_ASKING_AGAIN, asked / 16)
+                : 2 * shares.size() < self.cluster().quorum() && needless > asked / 5;
     }
 
     void onShared(int sender, Shared shared) {
