@@ -123,7 +123,7 @@ A failed call was worked out six times, and each scan put all overdue pages in t
 Now a round with the heights and the block of the last costs nothing, pushes that are under way count against the next scan, and a call with no key waits for no batch.
 
 I then silenced one of four validators, and let another run 3% of the time from 1.5 s before the close, with 160 accounts. Results took 14.7 s on b7aea572 and 11.1 s on 0d837ac5, one run each.
-From 9 to 12 s after the close b7aea572 made 111 requests to quorums and 239 dials, and the new build none and 57. The silent validator's dials are among those.
+From 9 to 12 s after the close b7aea572 made 129 requests to quorums and 239 dials, and the new build none and 57. The silent validator's dials are among those.
 
 | not built | why |
 | --- | --- |
