@@ -1,1 +1,97 @@
-# Datagrams
+# Datagrams, late notices and the load hosts
+
+## The problem
+
+On separate machines a real day missed 3,082 timely bids, and a validator sent 57,000 TCP segments in the last second for 2,500 bids of its own. Five of 40 load hosts had 92% of the misses.
+These are that day's waits at one healthy load host, beside the median validator's segments.
+
+| seconds before the close | 40 | 8 | 6 | 5 | 3 | 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| programs' median, ms | 100 | 132 | 158 | 206 | 240 | 245 |
+| its rows in that second | 169 | 390 | 454 | 513 | 652 | 680 |
+
+So an eighth more load added 50 ms, and every host showed the same step. That looks like a queue which fills, and then feeds itself.
+
+## What a packet costs
+
+The 57,000 had been read as packets of ours. They are the kernel's `OutSegs`, which also counts the tunnel's own TCP: a segment for each 1,448 bytes, one for each small packet that it wraps, and its acknowledgments.
+Taking out 0.9 segments for each KB, the tunnel's main thread used 22 to 26 µs a segment on validators and load hosts alike, although those send 25 times fewer bytes. So bytes are cheap, and by this estimate a validator handled about
+20,000 packets a second, in and out, at 55 µs each.
+
+## The census
+
+`benchmarks/distant-day.sh` now counts the last 5 s by direction and size, which tells the kinds apart under TLS. These are real days on four validators. Each column is one run.
+
+| packets for each row | TCP, 8,376 rows | with datagrams, 1,246 rows |
+| --- | --- | --- |
+| requests and standbys | 1.49 | 1.95 |
+| notices and receipts | 1.61 | 2.05 |
+| bare acknowledgments | 2.35 | 0.44 |
+| handshakes, proofs, rolls, pings and closes | 0.42 | 0.45 |
+| all | 5.9 | 4.9 |
+| **all, for each request that has a standby** | **7.8** | **4.9** |
+
+The first day was fuller, so its busy accounts put 1.3 rows in a request. A request is five packets on TCP, and a standby two. No frame is written apart, and there are no window updates.
+A connection is 14 packets to open and close, and 5 more to prove an account. The peers' traffic is one segment for each tick and peer, and an acknowledgment for about one in five.
+
+## The options
+
+| | a request | with its standby | why not |
+| --- | --- | --- | --- |
+| TCP | 5 | 7 | |
+| no notice unless the receipt is late | 4 | 6 | Linux holds an acknowledgment for 40 ms at most, so one takes the notice's place. And a dead validator would cost a receipt's whole timer |
+| TCP's own acknowledgment as the notice | 4 | 6 | It needs a call that Java's sockets lack, a proxy gives it for a dead validator, and a paused process gives it too |
+| no standbys | 5 | | The peak already has none. Before it the cores are idle, and they halve the tail from stalls |
+| QUIC | 5 | 7 | It acknowledges as TCP does |
+| **datagrams beside the connection** | **3** | **4** | chosen |
+| the same with no notice | 2 | 3 | With 7 silent, a third of the small accounts' bids would wait out a receipt's timer |
+
+Only the first and the chosen one were built. The roofline is 2.
+
+## The design
+
+The policy already has a timer and copies for whatever goes missing, so it needs no transport that resends. It does need to know that a request is over, before it calls a bid refused. [The format](../docs/wire-format.md#datagrams) is small because the TLS connection does the rest.
+
+- **The key** goes in the connection's first ping, and costs no packet.
+- **A probe comes first,** with an echo as long as the longest reply. A firewall, a proxy, or a path that drops fragments leaves the client on TCP, and no bid finds that out.
+- **Only a request that has somewhere else to go** is a datagram: a first one, a standby, or a copy that may be refused. A copy that must arrive goes on the stream, and so does a burst.
+- **A ping settles.** The client already pings after 500 ms of silence. The pong names what is still under way, and the rest has failed as "may have arrived". The link then probes again.
+- **Strangers cannot use it,** and replies go only to the stream's address. So it passes by no budget, and reflects nothing.
+- **A liar gains nothing.** It could always lose a request, or hang up on one.
+
+It costs about 400 lines, a UDP port, two packets for each connection, and a ping every 45 s on connections that bid, since datagrams do not keep the stream in a NAT's memory. A lost datagram also ranks its validator last for 10 s.
+The simulator has no datagrams: to the policy a lost one is a request that fails, which it has.
+
+## Late notices
+
+A notice was late after 50 ms, or 75 with a standby, whatever the cluster had said of itself. Notices wait in the same tunnels as ticks. So once a tick took 40 ms most were late, and each cost a copy of 5 packets or pings of 12.
+
+| while validators say that | a notice may take | and then |
+| --- | --- | --- |
+| receipts take over 65 ms | as long as that, from 75 to 125 ms | one copy, or pings if there is no time for a copy to meet a dead validator too |
+| receipts take over 400 ms | half as long, up to 400 ms or half of the time that is left | one copy |
+
+A receipt's timer now also allows for the time that its notice took. In a slow cluster no copy goes to a validator that has refused one in the last second. A held bid asks again only 2 s after the close, and a client that hears any validator
+dials none from 2 s before the close until 3 s after. The price is paid by a client whose five connections all lead to liars, three in 10,000: its bids of the last 2 s can miss.
+
+`RushWaits crowded` was meant to show each rule's gain, and cannot. At 22 µs a packet it is calm, and at 30 or 45 it collapses whatever the notices do, since each of its few requests blocks a port for 10 ms or more.
+
+## The load hosts
+
+| host | missed | what its samples and waits show |
+| --- | --- | --- |
+| two | 1,161 and 120 | A young collection began 2 s before the close. On the first, waits rose from 0.25 to 1.5 s with 0.8 core idle, and its packets halved |
+| two | 1,172 and 234 | 1 to 2 cores were stolen, and none was idle |
+| one | 144 | One desk's account gave 1,300 rows a second, and its waits grew while the programs' did not |
+
+A row allocates about 165 KB, a fifth each in sealing and in checking certificates. The heap was collected 18 s before the close and had 3 GB of headroom, which ran short just at the peak. It now has half of the machine's memory.
+
+A put took the folder's monitor three times, on four threads. Those that wait together now share each look, and the lock's timer wakes ten times a second and not twice for each put. **Alone this gained nothing that I could measure:**
+2,319, 2,647 µs a row before and 2,336, 2,547, 2,449 after, on a host pinned to three cores of a machine that was itself short of time. The profile is flat: sealing 14%, event loops 17%, files 5%, planning 4%, compiler 22%.
+
+With the heap, the looks and the first row of the notices' table, and others' changes to rolls and commands, the next real day missed 96 bids, none of them due before the last 400 ms.
+
+## Bursts
+
+That day's rush wait was a burst's: 3,000 rows in one instant took 0.9 s, and once 2.2. A fifth of the rows change the one before, so it comes as 600 puts, and each meets a line of the last.
+`Trader` then sealed what it had and planned the put again, so it sealed five rows at a time on one core. A put that is surely later now only takes the next revision, and all are sealed together.

@@ -237,7 +237,10 @@ public final class Delivery {
     void onOutlook(Attempt attempt, Outlook outlook) {
         if (!hasCopied) {
             lookout.allow(MILLISECONDS.toNanos(outlook.waitMs()));
-            routes.hear(attempt.route, outlook);
+            // One that its standby has stood in for tells of its own stall.
+            if (attempt.wave == Attempt.STANDBY || !standby.hasStoodIn()) {
+                routes.hear(attempt.route, outlook, attempt.notices == 0);
+            }
         }
     }
 

@@ -64,6 +64,9 @@ public final class Routes {
 
     private int expectedMs;
 
+    /** What the request before was told, or this one if it is the first. */
+    private int earlierMs;
+
     /** Bounded by the requests in flight. */
     private List<Runnable> listeners = new ArrayList<>(0);
 
@@ -244,8 +247,11 @@ public final class Routes {
     }
 
     /** Takes a validator's word on the cluster, in place of the last one's. It says nothing of itself. */
-    void hear(Route from, Outlook outlook) {
+    void hear(Route from, Outlook outlook, boolean isRequestsFirst) {
         long nowNs = transport.monotonicNs();
+        if (isRequestsFirst) {
+            earlierMs = expectedMs > 0 ? expectedMs : outlook.waitMs();
+        }
         outlookNs = nowNs;
         expectedMs = outlook.waitMs();
         if (TimeUnit.MILLISECONDS.toNanos(expectedMs) > DialBudget.SLOW_NS) {
@@ -266,8 +272,9 @@ public final class Routes {
     /** Whether they have no time for standbys. In the last seconds the load grows faster than outlooks can tell. */
     boolean isStrained(long untilCloseNs) {
         long ageNs = transport.monotonicNs() - outlookNs;
+        // One that has just stalled tells of a longer wait by itself, and that is when standbys pay.
         return untilCloseNs < PEAK_NS
-                ? expectedMs > STRAINED_AT_THE_PEAK_MS && ageNs < Route.HEARSAY_NS
+                ? Math.min(expectedMs, earlierMs) > STRAINED_AT_THE_PEAK_MS && ageNs < Route.HEARSAY_NS
                 : expectedMs > STRAINED_MS && ageNs < Patience.MEMORY_NS;
     }
 

@@ -65,6 +65,10 @@ final class Standby implements Errands.Listener {
         return waiting;
     }
 
+    boolean hasStoodIn() {
+        return attempt != null;
+    }
+
     boolean isAt(Route other) {
         return other.equals(route);
     }
