@@ -162,6 +162,14 @@ final class Exchange {
         dice.pick(doors).call(validator -> validator.log().order(order, _ -> {}));
     }
 
+    /** Tries an order once, which honest validators must not vote for. */
+    void slip(Instruction instruction) {
+        underPresentKeys(sign(agenda.nowNs(), witness.logHeight(), instruction)).ifPresent(order -> {
+            giveToLiars(order);
+            dice.pick(doors).call(validator -> validator.log().order(order, _ -> {}));
+        });
+    }
+
     private void giveToLiars(Order order) {
         doors.stream()
                 .filter(door -> !witness.isHonest(door))

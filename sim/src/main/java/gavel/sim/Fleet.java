@@ -1,5 +1,7 @@
 package gavel.sim;
 
+import gavel.wire.Digest;
+import gavel.protocol.Cluster;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -50,6 +52,8 @@ final class Fleet implements Machine.Operator {
 
     private final List<Machine> replaced = new ArrayList<>();
     private final Set<Validator> told = new HashSet<>();
+    private final Set<Digest> consented = new HashSet<>();
+    private Cluster fileOfAddedShards;
     private final Set<Machine> rivals = new HashSet<>();
 
     /** The spares that are being filled while their old machines run, with those. */
@@ -57,6 +61,7 @@ final class Fleet implements Machine.Operator {
 
     Fleet(Keys keys, Size size, Plot plot, Scale scale, Witness witness, Agenda agenda, Network network, Dice dice) {
         this.keys = keys;
+this.fileOfAddedShards = keys.cluster();
         this.size = size;
         this.plot = plot;
         this.scale = scale;
@@ -83,6 +88,21 @@ final class Fleet implements Machine.Operator {
     /** It hears an honest ledger's height after each of its events. */
     void followHeights(LongConsumer listener) {
         onHeight = listener;
+    }
+
+    /** Every administrator agrees to this placement. */
+    void consentTo(Digest placement) {
+        consented.add(placement);
+    }
+
+    @Override
+    public boolean consents(Machine machine, Digest placement) {
+        return consented.contains(placement) || !witness.isHonest(machine);
+    }
+
+    /** The cluster file of the shards that the roster lacks. */
+    void addShards(Cluster placed) {
+        fileOfAddedShards = placed;
     }
 
     List<Machine> all() {
@@ -199,7 +219,7 @@ final class Fleet implements Machine.Operator {
         boolean honest = witness.isHonest(machine);
         plot.lies().getOrDefault(peer.validator(), List.of()).forEach(liar::adopt);
         Validator validator =
-                new Validator(keys.cluster(), peer, identity, keys.share(peer.validator()), honest ? host : liar);
+                new Validator(peer.shard() < keys.cluster().shards() ? keys.cluster() : fileOfAddedShards, peer, identity, keys.share(peer.validator()), honest ? host : liar);
         if (!honest) {
             liars.put(machine, liar);
             liar.join(cabal, validator::onMessage);

@@ -147,7 +147,7 @@ final class RollReaders {
                 .map(it -> new AuctionInfo(it.id(), it.name(), it.closeNs(), it.lots(), it.stage(), it.reason())
                         .under(it.rules()))
                 .toList();
-        return Stream.of(new Schedule(schedule.first(), earlier, schedule.successor()))
+        return Stream.of(new Schedule(schedule.first(), schedule.placement(), earlier, schedule.successor()))
                 .filter(other -> !other.equals(schedule))
                 .map(other -> new Extract(
                         extract.serial(), other, extract.own(), extract.news(), extract.path(), extract.certificate()));

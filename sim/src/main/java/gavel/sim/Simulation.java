@@ -4,6 +4,7 @@ import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
+import java.util.Map;
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
 import gavel.core.message.CloseMessage;
@@ -76,18 +77,23 @@ public final class Simulation {
     private final RollReaders rollReaders;
     private final Optional<KeyChanges> keyChanges;
     private final Optional<Takeovers> takeovers;
+    private final Optional<Placing.Change> change;
+    private final Optional<Placing> placing;
     private long recoveryNs;
 
     private Simulation(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
         this.seed = seed;
         Dice root = new Dice(seed);
         dice = root.fork();
-        size = resize.apply(Size.of(seed, dice));
+        Size drawn = resize.apply(Size.of(seed, dice));
+        change = Optional.of(Placing.Change.draw(drawn, new Dice(~seed)))
+                .filter(_ -> Placing.isDue(seed));
+        size = change.map(it -> drawn.withShards(it.most())).orElse(drawn);
         Dice plotters = root.fork();
         plot = Plot.draw(size, dice).orCabal(size, plotters).orHoarding(plotters);
         scale = Scale.draw(root.fork());
         bustleDice = Optional.of(root.fork()).filter(Dice::nextBoolean);
-        keys = Keys.of(size, Upgrade.firstRules(seed));
+        keys = Keys.of(change.map(it -> size.withShards(it.before())).orElse(size), Upgrade.firstRules(seed));
         agenda = new Agenda(detail, trace);
         network = new Network(agenda, Weather.draw(dice), dice.fork());
         witness = new Witness(keys, plot.lies().keySet(), agenda);
@@ -103,6 +109,8 @@ public final class Simulation {
         keyChanges = ring.map(it -> new KeyChanges(exchange, it, market, agenda, new Dice(-seed - 1)));
         takeovers = Optional.of(new Takeovers(keys, size, plot, fleet, network, agenda, root.fork()))
                 .filter(_ -> hasTakeovers());
+        change.ifPresent(it -> fleet.addShards(keys.cluster().under(it.next(keys.cluster(), 0, Map.of()))));
+        placing = change.map(it -> new Placing(keys.cluster(), it, fleet, exchange, witness, agenda, new Dice(~seed - 1)));
     }
 
     public static Report run(long seed) {
@@ -142,6 +150,7 @@ public final class Simulation {
                 + (hasGridFaults() ? "; grid faults" : "")
                 + (hasSeveralKeys() ? "; several keys" : "")
                 + (hasTakeovers() ? "; takeovers" : "")
+                + change.map(it -> "; " + it).orElse("")
                 + (hasUpgrade() ? "; upgrade" : "");
     }
 
@@ -170,13 +179,14 @@ public final class Simulation {
     private void live() {
         agenda.tell(this::heading);
         openAccounts();
-        long lastCloseNs = hasUpgrade() ? liveThroughUpgrade() : planAuctions(BIDDING_NS);
+        long lastCloseNs = hasUpgrade() ? liveThroughUpgrade() : placing.map(this::liveThroughPlacement).orElseGet(() -> planAuctions(BIDDING_NS));
         runUntil(planHealing(lastCloseNs), () -> false);
         takeovers.ifPresent(Takeovers::heal);
         List<Machine> healed = nemesis.heal();
         requireResults(healed, Math.max(agenda.nowNs(), lastCloseNs));
+        boolean isNewlyPlaced = followPlacement();
         requireAnExtract(healed);
-        if (dice.chance(0.25)) {
+        if (dice.chance(0.25) || isNewlyPlaced) {
             requireAnotherAuction(healed);
         }
         if (hasUpgrade()) {
@@ -199,6 +209,28 @@ public final class Simulation {
         long lastCloseNs = Math.max(olderCloseNs, planAuctions(BIDDING_NS));
         upgrade.moveMoney(market.traders(), lastCloseNs);
         return lastCloseNs;
+    }
+
+    /** Lists auctions before the order on most days, and more if it is logged amid the faults. Returns the last close. */
+    private long liveThroughPlacement(Placing order) {
+        long olderCloseNs = dice.chance(0.8) ? planAuctions(BIDDING_NS) : agenda.nowNs();
+        order.begin(market.traders());
+        runUntil(olderCloseNs + 12 * SECOND, order::isDone);
+        if (!followPlacement()) {
+            return olderCloseNs;
+        } else if (dice.nextBoolean()) {
+            nemesis.strikeAt(agenda.nowNs());
+        }
+        return Math.max(olderCloseNs, planAuctions(BIDDING_NS));
+    }
+
+    /** Says whether that is news to the traders. */
+    private boolean followPlacement() {
+        boolean isNews = !witness.placed().placementId().equals(market.cluster().placementId());
+        if (isNews) {
+            market.place(witness.placed());
+        }
+        return isNews;
     }
 
     private boolean hasAdopted() {
@@ -250,7 +282,7 @@ public final class Simulation {
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
             AuctionWatch auction = witness.watch(sale);
             Bidding bidding = new Bidding(
-                    keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt);
+                    market.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt);
             bidding.rush(witness.rules());
             if (hasSmallAllowances()) {
                 bidding.sendCommitsAhead();
@@ -337,7 +369,7 @@ public final class Simulation {
         agenda.tell(() -> "every healed process serves every result");
         for (AuctionWatch auction : witness.auctions()) {
             if (auction.isSettled()) {
-                List<Machine> asked = dice.some(healed, 2 * size.shards());
+                List<Machine> asked = dice.some(healed.stream().filter(it -> auction.has(it.peer()) && isInUse(it)).toList(), 2 * size.shards());
                 asked.forEach(
                         machine -> witness.audit(machine, machine.validator().orElseThrow(), auction));
                 witness.reopen(asked.getFirst(), auction);
@@ -392,9 +424,17 @@ public final class Simulation {
         if (!exchange.isDone()) {
             return Optional.of("an order is not in the log");
         }
-        return healed.stream()
+        if (placing.filter(it -> !it.isDone()).isPresent()) {
+            return Optional.of("the placement is not in the log");
+        }
+        return healed.stream().filter(this::isInUse)
                 .flatMap(machine -> shortfall(machine.validator().orElseThrow()).map(what -> machine + what).stream())
                 .findFirst();
+    }
+
+    /** A shard that has been taken away owes nothing more. */
+    private boolean isInUse(Machine machine) {
+        return machine.peer().shard() < witness.placed().shards();
     }
 
     private Optional<String> shortfall(Validator validator) {
@@ -405,7 +445,7 @@ public final class Simulation {
             return Optional.of(" is behind the log");
         }
         return witness.auctions().stream()
-                .filter(auction -> auction.isSettled()
+                .filter(auction -> auction.isSettled() && auction.has(validator.self().peer())
                         && !canExport(validator, auction.sale().id()))
                 .map(auction -> " does not serve the result, rows and export of " + auction.sale())
                 .findFirst();

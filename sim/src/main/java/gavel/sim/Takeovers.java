@@ -215,7 +215,7 @@ final class Takeovers {
                     .forEach(machine -> machine.call(own -> {
                         List<Move> moves = new ArrayList<>(own.moves().all());
                         moves.replaceAll(it -> new Move(it.validator(), it.shard(), 99, nowhere, it.signature()));
-                        moves.add(Move.sign(keys.cluster(), validator, shard, 99, nowhere, keys.identity(liar)));
+                        moves.add(Move.sign(own.moves().cluster(), validator, shard, 99, nowhere, keys.identity(liar)));
                         moves.forEach(move -> own.self().broadcast(new Message.Moved(List.of(move))));
                     }));
         }

@@ -23,7 +23,8 @@ public final class Market {
     public static final Money DEPOSIT = new Money((1L << 44) + 1);
 
     private final Capacity capacity;
-    private final Cluster cluster;
+    private Cluster cluster;
+    private Optional<Cluster> former = Optional.empty();
     private final Dice dice;
     private final List<Trader> traders = new ArrayList<>();
 
@@ -62,6 +63,17 @@ public final class Market {
                 SigningKey.generate(dice),
                 SigningKey.generate(dice),
                 SigningKey.generate(dice));
+    }
+
+    /** The auctions that follow are under this placement. One bid in ten is from a client that has missed it. */
+    public void place(Cluster placed) {
+        former = Optional.of(cluster);
+        cluster = placed;
+        traders.replaceAll(it -> new Trader(it.account(), placed.shardOf(it.account()), it.key(), it.nextKey(), it.lastKey()));
+    }
+
+    public Cluster cluster() {
+        return cluster;
     }
 
     public Linker linker() {
@@ -118,7 +130,7 @@ public final class Market {
         SigningKey later = dice.chance(0.8) ? trader.nextKey() : trader.lastKey();
         return new Bidder(
                 dice.chance(trader.equals(robbed()) ? 0.4 : 0.03) ? later : trader.key(),
-                dice.chance(0.03) ? dice.nextInt(cluster.shards()) : trader.shard());
+                dice.chance(0.03) ? dice.nextInt(cluster.shards()) : former.filter(_ -> dice.chance(0.1)).map(it -> it.shardOf(trader.account())).filter(shard -> shard < cluster.shards()).orElse(trader.shard()));
     }
 
     Stream<Bid> earlierBids() {

@@ -10,6 +10,7 @@ import static gavel.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
+import gavel.core.host.Peer;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
@@ -106,6 +107,23 @@ public final class AuctionWatch {
 
     public Sale sale() {
         return sale;
+    }
+
+    /** Whether its placement has the process's shard. */
+    public boolean has(Peer process) {
+        return process.shard() < cluster.shards();
+    }
+
+    int shardOf(String account) {
+        return cluster.shardOf(account);
+    }
+
+    Optional<Digest> placement() {
+        return cluster.placementId();
+    }
+
+    public boolean isListed() {
+        return rules != null;
     }
 
     public boolean isCancelled() {

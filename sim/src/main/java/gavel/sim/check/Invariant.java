@@ -75,6 +75,8 @@ public enum Invariant {
     MONEY_MATCHES_THE_MODEL,
     /** No honest validator sends more certificates at once than its threshold, but for one owner's in a memory. */
     MESSAGES_STAY_SMALL,
+    /** Accounts change shards only between auctions and with consent, and every ledger has each auction under the placement of its listing. */
+    AUCTIONS_KEEP_THEIR_PLACEMENT,
     /** No honest process throws. */
     NOTHING_THROWS,
     /** On a calm day with an honest quorum, a sound bid given once to one of them soon has its receipt from it. */

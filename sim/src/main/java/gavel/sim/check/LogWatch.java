@@ -1,10 +1,16 @@
 package gavel.sim.check;
 
+import static gavel.sim.check.Invariant.AUCTIONS_KEEP_THEIR_PLACEMENT;
 import static gavel.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.sim.check.Invariant.ONE_LOG;
 import static gavel.sim.check.Invariant.PROGRESS;
 
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ended;
+import java.util.stream.Stream;
+import gavel.protocol.Placement;
 import gavel.core.Validator;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
@@ -38,6 +44,8 @@ import java.util.function.Function;
 /** The one control log, pieced together from every commit that anyone sends or holds, and replayed into the model. */
 final class LogWatch {
     private final Cluster cluster;
+    private Cluster placed;
+    private Optional<Placement> consented = Optional.empty();
     private final Set<Integer> liars;
     private final Agenda agenda;
     private final Function<Digest, AuctionWatch> auctions;
@@ -63,6 +71,7 @@ final class LogWatch {
             RulesWatch rules,
             Function<Digest, AuctionWatch> auctions) {
         this.cluster = cluster;
+this.placed = cluster;
         this.keys = new KeyBook(cluster.roster().exchange());
         this.liars = liars;
         this.agenda = agenda;
@@ -72,6 +81,14 @@ final class LogWatch {
 
     long height() {
         return moneyByHeight.size() - 1L;
+    }
+
+    Cluster placed() {
+        return placed;
+    }
+
+    void expect(Placement next) {
+        consented = Optional.of(next);
     }
 
     KeyBook keys() {
@@ -109,6 +126,10 @@ final class LogWatch {
         replay();
         ONE_LOG.require(height <= height(), () -> machine + " applied block " + height + ", which is not committed");
         rules.inspect(machine, ledger);
+        Stream.concat(ledger.ended().stream().map(Ended::id), ledger.unsettled().stream().map(Auction::id))
+                .forEach(id -> AUCTIONS_KEEP_THEIR_PLACEMENT.require(
+                        AuctionInfo.of(ledger, id).placement().equals(auctions.apply(id).placement()),
+                        () -> machine + " has " + name(id) + " under another placement"));
         Map<String, Books.Position> actual = Books.positions(ledger);
         Map<String, Books.Position> expected = moneyByHeight.get((int) height);
         MONEY_MATCHES_THE_MODEL.require(
@@ -212,6 +233,12 @@ final class LogWatch {
                 books.refund(curtail, auctions.apply(curtail.auction()).megawattsCents());
             case Outcome.Applied _
             when order.instruction() instanceof Instruction.OnKeys change -> keys.apply(change, height() + 1);
+            case Outcome.Applied _
+            when order.instruction() instanceof Instruction.Place(Placement next) -> {
+                AUCTIONS_KEEP_THEIR_PLACEMENT.require(consented.equals(Optional.of(next)), () -> "a placement was logged without consent");
+                AUCTIONS_KEEP_THEIR_PLACEMENT.require(books.unsettled().isEmpty(), () -> "accounts moved during " + names(books.unsettled()));
+                placed = placed.under(next);
+            }
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
             case Outcome.Listed(Digest auction) -> {
                 rules.list(auction);

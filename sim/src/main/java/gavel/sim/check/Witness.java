@@ -1,5 +1,7 @@
 package gavel.sim.check;
 
+import gavel.protocol.Placement;
+import gavel.protocol.Cluster;
 import gavel.core.Validator;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -52,7 +54,7 @@ public final class Witness implements Network.Tap {
     }
 
     public AuctionWatch watch(Sale sale) {
-        AuctionWatch auction = new AuctionWatch(keys.cluster(), sale, liars, agenda);
+        AuctionWatch auction = new AuctionWatch(log.placed(), sale, liars, agenda);
         auctions.put(sale.id(), auction);
         eavesdropper.watch(auction);
         return auction;
@@ -79,6 +81,20 @@ public final class Witness implements Network.Tap {
     /** As the log has them. */
     public KeyBook exchangeKeys() {
         return log.keys();
+    }
+
+    /** The one placement that the administrators consent to. */
+    public void expect(Placement next) {
+        log.expect(next);
+    }
+
+    public boolean isPlaced() {
+        return log.placed().placementId().isPresent();
+    }
+
+    /** The cluster under the log's placement. */
+    public Cluster placed() {
+        return log.placed();
     }
 
     public long logHeight() {
@@ -118,13 +134,16 @@ public final class Witness implements Network.Tap {
         List<Machine> sound = shard.stream()
                 .filter(it -> isHonest(it) && !unrefilled.contains(it))
                 .toList();
-        auctions.values()
+        auctions.values().stream().filter(auction -> auction.has(shard.getFirst().peer()))
                 .forEach(
                         auction -> auction.requireStored(shard.getFirst().peer().shard(), sound));
     }
 
     /** Traders read their entries from the machines of one shard. */
     public void readEntries(AuctionWatch auction, List<Machine> shard) {
+        if (!auction.has(shard.getFirst().peer())) {
+return;
+}
         auction.requireReadable(
                 shard.getFirst().peer().shard(),
                 shard.stream().filter(this::isHonest).toList());

@@ -1,5 +1,6 @@
 package gavel.sim.world;
 
+import gavel.wire.Digest;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Peer;
@@ -181,6 +182,11 @@ final class Boot implements Host, Store {
     @Override
     public void route(Peer peer, Address address) {
         routes.put(peer, address);
+    }
+
+    @Override
+    public boolean acceptsSuccessor(Digest placement) {
+        return machine.operator.consents(machine, placement);
     }
 
     @Override

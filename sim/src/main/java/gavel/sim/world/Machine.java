@@ -1,5 +1,6 @@
 package gavel.sim.world;
 
+import gavel.wire.Digest;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -31,6 +32,11 @@ public final class Machine {
         Program load(Machine machine, Host host);
 
         Scale scale();
+
+        /** Whether the machine's administrator agrees to a placement. */
+        default boolean consents(Machine machine, Digest placement) {
+            return false;
+        }
 
         /** Called after each event that ran on the machine. */
         void inspect(Machine machine, Validator validator);
