@@ -130,6 +130,11 @@ export class Market {
     return this.serve("", "board");
   }
 
+  /** Starts a command that runs until the market closes. */
+  run(...args: string[]): void {
+    this.servers.push({ folder: "", child: spawn(GAVEL, args, { cwd: this.dir, env: this.env, stdio: "ignore" }) });
+  }
+
   private async serve(folder: string, ...args: string[]): Promise<string> {
     const child = spawn(GAVEL, args, { cwd: this.dir, env: this.env, stdio: ["ignore", "pipe", "pipe"] });
     this.servers.push({ folder, child });

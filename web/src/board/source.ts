@@ -107,6 +107,14 @@ export function pulseOf({ cluster, validator }: Source): () => Promise<Pulse> {
         })
         .auctions()
         .catch(() => undefined);
+      if (
+        known?.auctions.length &&
+        auctions?.length &&
+        known.auctions.at(-1)?.placement !== auctions.at(-1)?.placement
+      ) {
+        // The cluster may have other shards now, which the page has from its cluster file.
+        location.reload();
+      }
       known = auctions ? { logHeight: first.logHeight, auctions, doubted } : known;
     }
     return {

@@ -8,6 +8,7 @@ import { Downloads } from "./downloads.ts";
 import { commitOf, type Entry, headerOf, NO_MARK } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
 import { ownLines } from "./own-lines.ts";
+import { type Placement, placements } from "./placement.ts";
 import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
 import { auctionIn, countIn, type Extract, holdingIn, newQuestion } from "./roll.ts";
 import { Rota } from "./rota.ts";
@@ -47,6 +48,8 @@ export class Client {
   private readonly time: Clock;
   /** What `place` was given in this turn of the event loop, by auction and shard. */
   private readonly queued = new Map<string, Parcel[]>();
+  /** Placements by their ids. */
+  private readonly fetched = new Map<Hex, Placement>();
   /** The auction that was last read. */
   private latest: AuctionInfo | undefined;
   /** The sealers that have been told of the cancelled listings before their own. */
@@ -79,8 +82,27 @@ export class Client {
     if (listed.name !== found.name || listed.closeNs !== found.closeNs) {
       throw new Error(`${this.cluster.overlap} validators gave a false name or close for auction ${found.id}`);
     }
+    await this.notePlacement(found);
     this.latest = found;
     return found;
+  }
+
+  private async notePlacement({ id, placement: wanted }: AuctionInfo): Promise<void> {
+    if (wanted && !this.fetched.has(wanted)) {
+      const placement = (await this.first((validator) => validator.placement(wanted))) as Placement;
+      this.fetched.set(wanted, placement);
+      this.cluster.learn(placement);
+    }
+    placements.set(id, (wanted && this.fetched.get(wanted)) || null);
+  }
+
+  /** Whether it knows the shards of this auction, and their addresses. */
+  private isPlaced(auction: Hex): boolean {
+    const placement = placements.get(auction);
+    if (placement) {
+      this.cluster.learn(placement);
+    }
+    return placement !== undefined;
   }
 
   /** From one validator, unless that is slow or false. There is none if none comes soon. */
@@ -138,9 +160,10 @@ export class Client {
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
     const source = this.sourceOf(sealer);
+    const read = this.auction(sealer.auction);
     const [recent, info, listing] = await Promise.all([
-      readRecent(source),
-      this.auction(sealer.auction),
+      this.isPlaced(sealer.auction) ? readRecent(source) : read.then(() => readRecent(source)),
+      read,
       knownListing(sealer.auction) ?? this.listing(sealer.auction),
     ]);
     const hasReferences = recent.entries.some((entry) => !commitOf(entry) && headerOf(entry).mark !== NO_MARK);
@@ -149,7 +172,7 @@ export class Client {
       this.told.add(sealer);
     }
     const hasLimit = fundsCents !== undefined && listing.rules?.collateral === "limit";
-    return withRanks(source, recent, hasLimit, async (read) => ownLines(read, sealer, info, listing, fundsCents));
+    return withRanks(source, recent, hasLimit, async (all) => ownLines(all, sealer, info, listing, fundsCents));
   }
 
   /** The listings whose place this open one took, by the word of 2q - n validators. */
@@ -234,6 +257,9 @@ export class Client {
     } catch {
       return { type: "unknown", objection: "no_quorum" };
     }
+    if (!this.isPlaced(entry.auction) && !this.cluster.members[0]?.endpoints[entry.shard]) {
+      await this.auction(entry.auction).catch(() => undefined);
+    }
     dateChecks.delete(entry.bytes);
     Reflect.deleteProperty(entry, "unchecked");
     if (this.queued.size === 0) {
@@ -276,6 +302,13 @@ export class Client {
   rows(auction: Hex, lot: number): Promise<RevealedRow[]> {
     return this.until(auction, async (validator) => {
       const proved = await validator.lot(auction, lot, POLL_MS);
+      if (
+        proved &&
+        !this.isPlaced(auction) &&
+        !this.cluster.members[0]?.endpoints[proved.summary.revealed.length - 1]
+      ) {
+        await this.auction(auction);
+      }
       return proved && validator.rows(proved);
     });
   }
@@ -290,6 +323,9 @@ export class Client {
 
   /** The same for the rows of the sealer's own entries, in any auction. One has none if 2q - n validators say so. */
   async ownRows(sealer: Sealer, entries: Pick<Entry, "slot">[]): Promise<(RevealedRow | undefined)[]> {
+    if (!this.isPlaced(sealer.auction)) {
+      await this.auction(sealer.auction);
+    }
     const { auction, shard } = sealer;
     const { summary } = await this.until(auction, (validator) => validator.lot(auction, 0, POLL_MS));
     await this.time.read();

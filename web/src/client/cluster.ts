@@ -2,6 +2,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { check, type Hex, int, list, long, text } from "./codec.ts";
 import { hash } from "./hash.ts";
+import { type Placement, placements, shardAmong } from "./placement.ts";
 import { type Certificate, Digest, Edition, Listing } from "./records.ts";
 
 export interface Member {
@@ -27,6 +28,7 @@ interface ClusterFile {
     accountsFrom?: number | undefined;
   };
   key: { threshold: number; key: Hex; shareKeys: Hex[] };
+  placement?: { shards: number };
 }
 
 export function fingerprint({ roster, key }: Pick<ClusterFile, "roster" | "key">): Hex {
@@ -53,9 +55,13 @@ export class Cluster {
   readonly name: string;
   readonly members: Member[];
   readonly quorum: number;
+  /** When the file was written. An auction may have others. */
   readonly shards: number;
   readonly sealingKey: Hex;
+  private readonly firstShards: number;
   private readonly accountsFrom: number;
+  /** By shard, the placement that gave its addresses. */
+  private readonly addressesSince: number[] = [];
 
   constructor(json: string) {
     const file: ClusterFile = JSON.parse(json);
@@ -66,7 +72,8 @@ export class Cluster {
     this.name = file.roster.name;
     this.members = file.roster.members;
     this.quorum = file.roster.threshold;
-    this.shards = file.roster.shards;
+    this.firstShards = file.roster.shards;
+    this.shards = file.placement?.shards ?? this.firstShards;
     this.accountsFrom = file.roster.accountsFrom ?? 0;
     check([0, 1].includes(this.accountsFrom), "only the first shard can be without accounts");
     this.sealingKey = file.key.key;
@@ -77,9 +84,22 @@ export class Cluster {
     return 2 * this.quorum - this.members.length;
   }
 
-  shardOf(account: string): number {
-    const drawn = BigInt(`0x${hash("shard", text.encode(account)).slice(0, 16)}`);
-    return this.accountsFrom + Number(drawn % BigInt(this.shards - this.accountsFrom));
+  /** In an auction that some client has read, or else by the roster. */
+  shardOf(account: string, auction?: Hex): number {
+    const placement = auction && placements.get(auction);
+    return placement
+      ? shardAmong(placement, account)
+      : shardAmong({ shards: this.firstShards, pins: [] }, account, this.accountsFrom);
+  }
+
+  /** Takes the addresses of the shards that a verified placement has added, unless it has later ones. */
+  learn({ added }: Placement): void {
+    for (const { shard, since, endpoints } of added.filter((it) => it.since >= (this.addressesSince[it.shard] ?? 0))) {
+      this.addressesSince[shard] = since;
+      for (const [at, endpoint] of endpoints.entries()) {
+        (this.members[at] as Member).endpoints[shard] = endpoint;
+      }
+    }
   }
 
   auctionId(listing: Listing): Hex {

@@ -43,6 +43,8 @@ const Capacity = record({ amendments: int, amended: list(Level), curtailed: list
 
 export const AuctionInfo = record({
   id: Digest,
+  /** The id of the placement that it was listed under, unless that is the roster's. */
+  placement: added(Digest),
   name: text,
   closeNs: long,
   edition: added(Edition),

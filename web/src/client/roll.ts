@@ -1,13 +1,18 @@
 /** Extracts, as in docs/wire-format.md: one validator's answer under a quorum's signatures. */
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Cluster } from "./cluster.ts";
-import { bytes, check, type Hex, hex, int, list, long, optional, record, type Value } from "./codec.ts";
+import { added, bytes, check, type Hex, hex, int, list, long, optional, record, type Value } from "./codec.ts";
 import { ENTRY_BYTES } from "./entry.ts";
 import { hash, rootOf, ZERO_DIGEST } from "./hash.ts";
 import { AccountInfo, AuctionInfo, AuctionKeys, Certificate, Digest, LaneId, Path } from "./records.ts";
 
 const Cursor = record({ auction: Digest, chains: list(record({ key: int, lane: LaneId, count: int, head: Digest })) });
-const Schedule = record({ first: int, auctions: list(AuctionInfo), successor: optional(Digest) });
+const Schedule = record({
+  first: int,
+  placement: added(Digest),
+  auctions: list(AuctionInfo),
+  successor: optional(Digest),
+});
 const Own = optional(record({ account: AccountInfo, holdings: list(record({ keys: AuctionKeys, cursor: Cursor })) }));
 
 export const RollQuestion = record({

@@ -25,6 +25,7 @@ import { Envelopes, type Pair, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";
 import { Chain, Links, masked } from "./links.ts";
+import { placements } from "./placement.ts";
 import { Digest, EntryQuestion, type Listing, type QuestionBody } from "./records.ts";
 import { newQuestion, type RollQuestion } from "./roll.ts";
 import { type At, Seen } from "./seen.ts";
@@ -105,7 +106,7 @@ const cleaned = (reference: string) =>
  */
 export class Sealer {
   readonly key: Hex;
-  readonly shard: number;
+  #shard: number | undefined;
   readonly #seed: Uint8Array;
   readonly #signer: SigningKey;
   /** The seeds that may read its key's entries. It seals for the first. */
@@ -126,7 +127,7 @@ export class Sealer {
   constructor(
     private readonly cluster: Cluster,
     readonly auction: Hex,
-    account: string,
+    private readonly account: string,
     seeds: Uint8Array | [Uint8Array, ...Uint8Array[]],
     private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "unchecked">>,
   ) {
@@ -137,9 +138,14 @@ export class Sealer {
     this.#readers = [...newer.map(readerWith).reverse(), seed];
     this.#signer = new SigningKey(seed);
     this.key = this.#signer.key;
-    this.shard = cluster.shardOf(account);
     this.envelopes = new Envelopes(cluster.sealingKey);
     this.terms = knownListing(auction);
+  }
+
+  /** The account's in this auction, once `Client.auction` has read that. Until then it is the roster's, and validators may answer `wrong_shard`. */
+  get shard(): number {
+    this.#shard ??= placements.has(this.auction) ? this.cluster.shardOf(this.account, this.auction) : undefined;
+    return this.#shard ?? this.cluster.shardOf(this.account);
   }
 
   bid(draft: Draft, random: Random = randomBytes): Entry {

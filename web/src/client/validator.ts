@@ -6,6 +6,7 @@ import { Downloads } from "./downloads.ts";
 import type { Entry } from "./entry.ts";
 import { HandoverProof, verifyHandover } from "./handover.ts";
 import { noteReceipt } from "./links.ts";
+import { Placement, placementId } from "./placement.ts";
 import type { LotResult, ProvedPage, Rank, Reason, Receipt, Summary } from "./records.ts";
 import {
   Answers,
@@ -150,6 +151,12 @@ export class Validator {
     check(this.cluster.auctionId(listing) === auction, "the listing is another auction's");
     noteListing(auction, listing);
     return listing;
+  }
+
+  async placement(id: Hex): Promise<Placement> {
+    const placement = await this.lasting.ask(Placement, 0, `/v1/placements/${id}`);
+    check(placementId(this.cluster.id, placement) === id, "the placement is another");
+    return placement;
   }
 
   async extract(shard: number, question: RollQuestion): Promise<Extract> {
