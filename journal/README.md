@@ -70,6 +70,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Flat storage](flat-storage.md) | a rush's batches are written once, and leave the heap |
 | [Slabs](slabs.md) | the collector never copies a day's rows and entries |
 | [One table of entries](one-table.md) | a slot, a key and a line are each looked up once |
+| [Placements](placements.md) | shards and pins change by an order between auctions, and each auction names its own by a hash |
 | [Spares](spares.md) | a process moves by its validator's signature, and peers register one start for each boot |
 | [When a spare steps in](fencing.md) | fences, turns and vacancies, and how six spares once got in |
 | [Restarts](restarts.md) | a start files its bids again, and keeps no checkpoint |

@@ -1,12 +1,11 @@
 package gavel.sim;
 
-import gavel.wire.Digest;
-import gavel.protocol.Cluster;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.recovery.Takeover;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
 import gavel.rehearsal.lies.Cabal;
 import gavel.rehearsal.lies.Liar;
 import gavel.sim.cast.Keys;
@@ -20,6 +19,7 @@ import gavel.sim.world.Disk;
 import gavel.sim.world.Machine;
 import gavel.sim.world.Network;
 import gavel.sim.world.Scale;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class Fleet implements Machine.Operator {
 
     Fleet(Keys keys, Size size, Plot plot, Scale scale, Witness witness, Agenda agenda, Network network, Dice dice) {
         this.keys = keys;
-this.fileOfAddedShards = keys.cluster();
+        this.fileOfAddedShards = keys.cluster();
         this.size = size;
         this.plot = plot;
         this.scale = scale;
@@ -218,8 +218,12 @@ this.fileOfAddedShards = keys.cluster();
         Liar liar = new Liar(keys.cluster(), peer, identity, host);
         boolean honest = witness.isHonest(machine);
         plot.lies().getOrDefault(peer.validator(), List.of()).forEach(liar::adopt);
-        Validator validator =
-                new Validator(peer.shard() < keys.cluster().shards() ? keys.cluster() : fileOfAddedShards, peer, identity, keys.share(peer.validator()), honest ? host : liar);
+        Validator validator = new Validator(
+                peer.shard() < keys.cluster().shards() ? keys.cluster() : fileOfAddedShards,
+                peer,
+                identity,
+                keys.share(peer.validator()),
+                honest ? host : liar);
         if (!honest) {
             liars.put(machine, liar);
             liar.join(cabal, validator::onMessage);

@@ -22,13 +22,15 @@ import java.util.TreeMap;
  * until the log takes it. It also hands the liars a placement that nobody has consented to.
  */
 final class Placing {
+    static final int FIRST_SEED = 70_000;
+
     /** The shards before and after the order. The day has machines for both from its start. */
     record Change(int before, int after) {
         static Change draw(Size size, Dice dice) {
             int most = Math.max(2, size.shards());
             int fewer = dice.between(1, most - 1);
-            return dice.pick(
-                    List.of(new Change(fewer, most), new Change(fewer, most), new Change(most, fewer), new Change(most, most)));
+            return dice.pick(List.of(
+                    new Change(fewer, most), new Change(fewer, most), new Change(most, fewer), new Change(most, most)));
         }
 
         int most() {
@@ -37,7 +39,8 @@ final class Placing {
 
         Placement next(Cluster first, int auctions, Map<String, Integer> pins) {
             List<Roster.Endpoint> nowhere = Collections.nCopies(first.size(), new Roster.Endpoint("added", 1, 2));
-            return first.placement().next(after, auctions, Collections.nCopies(Math.max(0, after - before), nowhere), pins);
+            return first.placement()
+                    .next(after, auctions, Collections.nCopies(Math.max(0, after - before), nowhere), pins);
         }
 
         @Override
@@ -64,9 +67,9 @@ final class Placing {
         this.dice = dice;
     }
 
-    /** In each 100,000 seeds, the 10,000 from 70,000 on. */
+    /** In each 100,000 seeds, those from the first up to the upgrades. */
     static boolean isDue(long seed) {
-        return Math.floorMod(seed, 100_000) / 10_000 == 7;
+        return seed % 100_000 >= FIRST_SEED && seed % 100_000 < Upgrade.FIRST_SEED;
     }
 
     /** Call it once the auctions that come before the order are planned. */

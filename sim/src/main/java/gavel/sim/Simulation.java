@@ -4,7 +4,6 @@ import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
-import java.util.Map;
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
 import gavel.core.message.CloseMessage;
@@ -32,6 +31,7 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -86,8 +86,7 @@ public final class Simulation {
         Dice root = new Dice(seed);
         dice = root.fork();
         Size drawn = resize.apply(Size.of(seed, dice));
-        change = Optional.of(Placing.Change.draw(drawn, new Dice(~seed)))
-                .filter(_ -> Placing.isDue(seed));
+        change = Optional.of(Placing.Change.draw(drawn, new Dice(~seed))).filter(_ -> Placing.isDue(seed));
         size = change.map(it -> drawn.withShards(it.most())).orElse(drawn);
         Dice plotters = root.fork();
         plot = Plot.draw(size, dice).orCabal(size, plotters).orHoarding(plotters);
@@ -110,7 +109,8 @@ public final class Simulation {
         takeovers = Optional.of(new Takeovers(keys, size, plot, fleet, network, agenda, root.fork()))
                 .filter(_ -> hasTakeovers());
         change.ifPresent(it -> fleet.addShards(keys.cluster().under(it.next(keys.cluster(), 0, Map.of()))));
-        placing = change.map(it -> new Placing(keys.cluster(), it, fleet, exchange, witness, agenda, new Dice(~seed - 1)));
+        placing = change.map(
+                it -> new Placing(keys.cluster(), it, fleet, exchange, witness, agenda, new Dice(~seed - 1)));
     }
 
     public static Report run(long seed) {
@@ -179,7 +179,9 @@ public final class Simulation {
     private void live() {
         agenda.tell(this::heading);
         openAccounts();
-        long lastCloseNs = hasUpgrade() ? liveThroughUpgrade() : placing.map(this::liveThroughPlacement).orElseGet(() -> planAuctions(BIDDING_NS));
+        long lastCloseNs = hasUpgrade()
+                ? liveThroughUpgrade()
+                : placing.map(this::liveThroughPlacement).orElseGet(() -> planAuctions(BIDDING_NS));
         runUntil(planHealing(lastCloseNs), () -> false);
         takeovers.ifPresent(Takeovers::heal);
         List<Machine> healed = nemesis.heal();
@@ -369,7 +371,11 @@ public final class Simulation {
         agenda.tell(() -> "every healed process serves every result");
         for (AuctionWatch auction : witness.auctions()) {
             if (auction.isSettled()) {
-                List<Machine> asked = dice.some(healed.stream().filter(it -> auction.has(it.peer()) && isInUse(it)).toList(), 2 * size.shards());
+                List<Machine> asked = dice.some(
+                        healed.stream()
+                                .filter(it -> auction.has(it.peer()) && isInUse(it))
+                                .toList(),
+                        2 * size.shards());
                 asked.forEach(
                         machine -> witness.audit(machine, machine.validator().orElseThrow(), auction));
                 witness.reopen(asked.getFirst(), auction);
@@ -427,7 +433,8 @@ public final class Simulation {
         if (placing.filter(it -> !it.isDone()).isPresent()) {
             return Optional.of("the placement is not in the log");
         }
-        return healed.stream().filter(this::isInUse)
+        return healed.stream()
+                .filter(this::isInUse)
                 .flatMap(machine -> shortfall(machine.validator().orElseThrow()).map(what -> machine + what).stream())
                 .findFirst();
     }
@@ -445,7 +452,8 @@ public final class Simulation {
             return Optional.of(" is behind the log");
         }
         return witness.auctions().stream()
-                .filter(auction -> auction.isSettled() && auction.has(validator.self().peer())
+                .filter(auction -> auction.isSettled()
+                        && auction.has(validator.self().peer())
                         && !canExport(validator, auction.sale().id()))
                 .map(auction -> " does not serve the result, rows and export of " + auction.sale())
                 .findFirst();

@@ -2,6 +2,7 @@ package gavel.sim;
 
 import static gavel.sim.check.Invariant.ALL_OPEN_OR_NONE;
 import static gavel.sim.check.Invariant.ANSWERS_VERIFY;
+import static gavel.sim.check.Invariant.AUCTIONS_KEEP_THEIR_PLACEMENT;
 import static gavel.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
 import static gavel.sim.check.Invariant.BARS_ARE_NOT_BACKDATED;
 import static gavel.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
@@ -279,6 +280,15 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
             bug("a move that peers do not follow", PROGRESS)
                     .on("; takeovers")
                     .in("core.recovery.Whereabouts", "self.host().route(peer(move), move.address());", ""),
+            bug("a placement during an auction", AUCTIONS_KEEP_THEIR_PLACEMENT)
+                    .on("; placement")
+                    .in("protocol.ledger.Placements", "unless(unsettled.isEmpty(),", "unless(true,"),
+            bug("a placement without consent", AUCTIONS_KEEP_THEIR_PLACEMENT)
+                    .on("; placement")
+                    .in("core.log.Pool", "Optional.of(self.cluster().idOf(next))", "Optional.empty()"),
+            bug("a placement that leaves accounts where they were", RESULTS_MATCH_THE_MODEL)
+                    .on("; placement from 1")
+                    .in("protocol.ledger.Accounts", "cluster = placed;", ""),
             bug("no catch-up", LOST_OR_FORKED)
                     .on(Scene.FORGOTTEN_VOTES)
                     .in("core.Validator", "run.inherit(ofAuction);", ""),
@@ -632,8 +642,9 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
 
     /** The days to search. Those of 14 of 21 or with several shards cost many times as much, and are left out. */
     IntStream candidates() {
-        Pattern wanted = Pattern.compile("^(?!.*(14 of 21|shards)).*" + days);
-        return IntStream.iterate(1, seed -> seed + 1)
+        boolean isPlaced = days.contains("placement");
+        Pattern wanted = Pattern.compile((isPlaced ? "^(?!.*14 of 21).*" : "^(?!.*(14 of 21|shards)).*") + days);
+        return IntStream.iterate(isPlaced ? Placing.FIRST_SEED : 1, seed -> seed + 1)
                 .filter(seed -> scene.isPresent()
                         || wanted.matcher(Simulation.describe(seed)).find());
     }

@@ -69,7 +69,8 @@ public final class Market {
     public void place(Cluster placed) {
         former = Optional.of(cluster);
         cluster = placed;
-        traders.replaceAll(it -> new Trader(it.account(), placed.shardOf(it.account()), it.key(), it.nextKey(), it.lastKey()));
+        traders.replaceAll(
+                it -> new Trader(it.account(), placed.shardOf(it.account()), it.key(), it.nextKey(), it.lastKey()));
     }
 
     public Cluster cluster() {
@@ -130,7 +131,12 @@ public final class Market {
         SigningKey later = dice.chance(0.8) ? trader.nextKey() : trader.lastKey();
         return new Bidder(
                 dice.chance(trader.equals(robbed()) ? 0.4 : 0.03) ? later : trader.key(),
-                dice.chance(0.03) ? dice.nextInt(cluster.shards()) : former.filter(_ -> dice.chance(0.1)).map(it -> it.shardOf(trader.account())).filter(shard -> shard < cluster.shards()).orElse(trader.shard()));
+                dice.chance(0.03)
+                        ? dice.nextInt(cluster.shards())
+                        : former.filter(_ -> dice.chance(0.1))
+                                .map(it -> it.shardOf(trader.account()))
+                                .filter(shard -> shard < cluster.shards())
+                                .orElse(trader.shard()));
     }
 
     Stream<Bid> earlierBids() {

@@ -10,8 +10,8 @@ import static gavel.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
-import gavel.core.host.Peer;
 import gavel.core.Validator;
+import gavel.core.host.Peer;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.TallyMessage;

@@ -6,16 +6,15 @@ import static gavel.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.sim.check.Invariant.ONE_LOG;
 import static gavel.sim.check.Invariant.PROGRESS;
 
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Ended;
-import java.util.stream.Stream;
-import gavel.protocol.Placement;
 import gavel.core.Validator;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
+import gavel.protocol.Placement;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.NoKey;
@@ -40,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The one control log, pieced together from every commit that anyone sends or holds, and replayed into the model. */
 final class LogWatch {
@@ -71,7 +71,7 @@ final class LogWatch {
             RulesWatch rules,
             Function<Digest, AuctionWatch> auctions) {
         this.cluster = cluster;
-this.placed = cluster;
+        this.placed = cluster;
         this.keys = new KeyBook(cluster.roster().exchange());
         this.liars = liars;
         this.agenda = agenda;
@@ -126,9 +126,13 @@ this.placed = cluster;
         replay();
         ONE_LOG.require(height <= height(), () -> machine + " applied block " + height + ", which is not committed");
         rules.inspect(machine, ledger);
-        Stream.concat(ledger.ended().stream().map(Ended::id), ledger.unsettled().stream().map(Auction::id))
+        Stream.concat(
+                        ledger.ended().stream().map(Ended::id),
+                        ledger.unsettled().stream().map(Auction::id))
                 .forEach(id -> AUCTIONS_KEEP_THEIR_PLACEMENT.require(
-                        AuctionInfo.of(ledger, id).placement().equals(auctions.apply(id).placement()),
+                        AuctionInfo.of(ledger, id)
+                                .placement()
+                                .equals(auctions.apply(id).placement()),
                         () -> machine + " has " + name(id) + " under another placement"));
         Map<String, Books.Position> actual = Books.positions(ledger);
         Map<String, Books.Position> expected = moneyByHeight.get((int) height);
@@ -235,8 +239,10 @@ this.placed = cluster;
             when order.instruction() instanceof Instruction.OnKeys change -> keys.apply(change, height() + 1);
             case Outcome.Applied _
             when order.instruction() instanceof Instruction.Place(Placement next) -> {
-                AUCTIONS_KEEP_THEIR_PLACEMENT.require(consented.equals(Optional.of(next)), () -> "a placement was logged without consent");
-                AUCTIONS_KEEP_THEIR_PLACEMENT.require(books.unsettled().isEmpty(), () -> "accounts moved during " + names(books.unsettled()));
+                AUCTIONS_KEEP_THEIR_PLACEMENT.require(
+                        consented.equals(Optional.of(next)), () -> "a placement was logged without consent");
+                AUCTIONS_KEEP_THEIR_PLACEMENT.require(
+                        books.unsettled().isEmpty(), () -> "accounts moved during " + names(books.unsettled()));
                 placed = placed.under(next);
             }
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());

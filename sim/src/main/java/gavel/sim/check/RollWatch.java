@@ -60,7 +60,8 @@ public final class RollWatch {
             auctions.get().stream()
                     .filter(auction ->
                             auction.sale().id().equals(holding.cursor().auction()))
-                    .flatMap(auction -> auction.confirmed(atNs -> atNs < askedNs || isThrough(extract, atNs)).filter(bid -> bid.shard() == auction.shardOf(trader.account())))
+                    .flatMap(auction -> auction.confirmed(atNs -> atNs < askedNs || isThrough(extract, atNs))
+                            .filter(bid -> bid.shard() == auction.shardOf(trader.account())))
                     .filter(bid -> holding.keys().all().contains(bid.entry().key(0)))
                     .forEach(bid -> EXTRACTS_ARE_CURRENT.require(
                             shown.contains(bid.leaf()),

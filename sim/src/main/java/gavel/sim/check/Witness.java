@@ -1,7 +1,5 @@
 package gavel.sim.check;
 
-import gavel.protocol.Placement;
-import gavel.protocol.Cluster;
 import gavel.core.Validator;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -14,7 +12,9 @@ import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.message.TallyMessage;
+import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
+import gavel.protocol.Placement;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
@@ -134,7 +134,8 @@ public final class Witness implements Network.Tap {
         List<Machine> sound = shard.stream()
                 .filter(it -> isHonest(it) && !unrefilled.contains(it))
                 .toList();
-        auctions.values().stream().filter(auction -> auction.has(shard.getFirst().peer()))
+        auctions.values().stream()
+                .filter(auction -> auction.has(shard.getFirst().peer()))
                 .forEach(
                         auction -> auction.requireStored(shard.getFirst().peer().shard(), sound));
     }
@@ -142,8 +143,8 @@ public final class Witness implements Network.Tap {
     /** Traders read their entries from the machines of one shard. */
     public void readEntries(AuctionWatch auction, List<Machine> shard) {
         if (!auction.has(shard.getFirst().peer())) {
-return;
-}
+            return;
+        }
         auction.requireReadable(
                 shard.getFirst().peer().shard(),
                 shard.stream().filter(this::isHonest).toList());

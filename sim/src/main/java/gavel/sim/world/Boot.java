@@ -1,6 +1,5 @@
 package gavel.sim.world;
 
-import gavel.wire.Digest;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Peer;
@@ -10,6 +9,7 @@ import gavel.core.message.Message;
 import gavel.protocol.Address;
 import gavel.protocol.Edition;
 import gavel.sim.world.Machine.Program;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

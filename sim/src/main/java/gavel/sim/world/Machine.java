@@ -1,6 +1,5 @@
 package gavel.sim.world;
 
-import gavel.wire.Digest;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -8,6 +7,7 @@ import gavel.core.message.Message;
 import gavel.protocol.Address;
 import gavel.protocol.Edition;
 import gavel.protocol.Roster;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
