@@ -9,22 +9,19 @@ import gavel.client.net.Links;
 import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.client.read.AuditReader;
+import gavel.client.read.Listings;
 import gavel.client.read.QuestionSignatures;
 import gavel.client.read.RollReader;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.Listing;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Pass;
 import gavel.wire.Digest;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One party's own connections to the cluster. It is thread-safe and no method blocks. Futures complete on the library's
@@ -33,12 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Client implements AutoCloseable {
     public final QuestionSignatures questionSignatures = new QuestionSignatures();
 
-    /** By auction, and by whether the reader takes a doubt. */
-    final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> listingsUnderWay = new ConcurrentHashMap<>();
-
-    volatile Map.@Nullable Entry<Digest, Listing> latestListing;
-
-    final Set<AuctionInfo> matchedAuctions = ConcurrentHashMap.newKeySet();
+    final Listings listings = new Listings(this);
 
     private final Network network;
     private final Loop loop;

@@ -66,7 +66,7 @@ public final class Placements {
     }
 
     /** Reads from the account's shard in this auction. */
-    <T> CompletableFuture<T> inShardOf(
+    public <T> CompletableFuture<T> inShardOf(
             String account, AuctionInfo auction, Function<Integer, CompletableFuture<T>> read) {
         CompletableFuture<Cluster> placed = of(auction);
         return placed.state() == CompletableFuture.State.SUCCESS

@@ -6,9 +6,8 @@ import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.client.read.Balances;
 import gavel.client.read.EntrySearch;
-import gavel.client.read.ResultPractice;
+import gavel.client.read.ResultWaits;
 import gavel.client.read.Revealed;
-import gavel.client.read.Shared;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
@@ -17,14 +16,12 @@ import gavel.protocol.Names;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
-import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.HandoverProof;
-import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.roll.Schedule;
@@ -32,8 +29,6 @@ import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.ProvedLot;
-import gavel.protocol.tally.ProvedLots;
-import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
 import gavel.protocol.tally.Win;
@@ -43,48 +38,36 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reads from the cluster, trusting no single validator. What has a proof is verified against the cluster file, and the
  * rest is the word of 2q - n validators that hear a quorum. A future fails with a {@link ClusterException}.
  */
 public final class Reader {
-    private static final Shared<Listing, Listing> LISTINGS = new Shared<>(listing -> listing);
-
     private static final int ROW_STREAMS = 16;
 
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
     private static final String COUNTED = "counted=1";
-    private static final int RETRY_MS = 100;
-    private static final Duration TURNS_PER_LOT = Duration.ofNanos(500_000);
-    private static final Duration LAST_TURN = Duration.ofSeconds(1);
 
     private final Client client;
     private final Cluster cluster;
     private final Balances funds;
     private final Credential credential;
     private final Optional<Doubt> doubt;
-    /** Open auctions that matched their listings, which are too large to fetch at every poll. */
-    private final Set<AuctionInfo> matched;
+    private final ResultWaits results;
 
     Reader(Client client, Credential credential, Optional<Doubt> doubt) {
         this.credential = credential;
         this.doubt = doubt;
         this.client = client;
         this.cluster = client.cluster();
-        this.matched = client.matchedAuctions;
+        this.results = new ResultWaits(client, client.listings, credential, doubt);
         this.funds = new Balances(client, doubt);
     }
 
@@ -189,7 +172,10 @@ public final class Reader {
                 Replies.Auctions::auctions,
                 Replies.Auctions::next);
         return Futures.then(
-                agreed, all -> Futures.all(all.stream().map(this::confirmed).toList()));
+                agreed,
+                all -> Futures.all(all.stream()
+                        .map(info -> client.listings.confirmed(info, doubt))
+                        .toList()));
     }
 
     /** The auction with this id, or else the latest with this name. */
@@ -200,7 +186,7 @@ public final class Reader {
 
     /**
      * A quorum's signatures include an honest one against as many liars as secrecy does, so a roll's auctions need not be {@link
-     * #confirmed}.
+     * gavel.client.read.Listings#confirmed confirmed}.
      */
     private <T> CompletableFuture<T> byRoll(
             Function<Schedule, Optional<T>> read, Supplier<CompletableFuture<T>> otherwise) {
@@ -222,7 +208,7 @@ public final class Reader {
         return Futures.then(
                 asked.lasting(info -> info.hasEnded() && info.id().toString().equals(nameOrId))
                         .agreed(),
-                this::confirmed);
+                info -> client.listings.confirmed(info, doubt));
     }
 
     /** Completes once a quorum says that the listing with this id and name was cancelled. That holds against 13 liars. */
@@ -244,29 +230,6 @@ public final class Reader {
                         false,
                         "%d validators must confirm that the listing %s was cancelled, and fewer did"
                                 .formatted(cluster.quorum(), listing.id()))));
-    }
-
-    /**
-     * A bid stays sealed until the close that its auction's id hashes, against more liars than can agree on an answer.
-     * So an open auction's close is checked against its listing: they could otherwise show a later one.
-     */
-    private CompletableFuture<AuctionInfo> confirmed(AuctionInfo info) {
-        if (info.stage() != Stage.OPEN || matched.contains(info)) {
-            return CompletableFuture.completedFuture(info);
-        }
-        return Futures.map(listing(info.id()), listing -> {
-            if (listing.closeNs() != info.closeNs() || !listing.name().equals(info.name())) {
-                throw new ClusterException(
-                        false,
-                        "%d validators gave a false name or close for auction %s: do not bid, and tell the exchange"
-                                .formatted(cluster.overlap(), info.id()));
-            }
-            if (matched.size() > Ledger.MAX_UNSETTLED) {
-                matched.clear();
-            }
-            matched.add(info);
-            return info;
-        });
     }
 
     /** One process's own word on an auction, unverified. */
@@ -296,37 +259,12 @@ public final class Reader {
 
     /** Reads that overlap or follow each other share one download, since a listing can take a slow line minutes. */
     public CompletableFuture<Listing> listing(Digest auction) {
-        Map.Entry<Digest, Listing> latest = client.latestListing;
-        if (latest != null && latest.getKey().equals(auction)) {
-            return CompletableFuture.completedFuture(latest.getValue());
-        }
-        var read = Map.entry(auction, doubt.isPresent());
-        CompletableFuture<Listing> shared = client.listingsUnderWay.computeIfAbsent(read, _ -> download(auction));
-        return shared.whenComplete((listing, error) -> {
-                    if (error == null) {
-                        client.latestListing = Map.entry(auction, listing);
-                    }
-                    client.listingsUnderWay.remove(read, shared);
-                })
-                .copy();
-    }
-
-    private CompletableFuture<Listing> download(Digest auction) {
-        return inquire(0, Call.get(Urls.listing(auction)), reply -> {
-                    Listing listing = reply.as(Listing.class);
-                    return LISTINGS.of(verified(listing, listing.id(cluster).equals(auction)));
-                })
-                .proven();
+        return client.listings.of(auction, doubt);
     }
 
     /** Waits for the result, for as long as the lots are sealed. It fails if the auction is cancelled. */
     public CompletableFuture<CertifiedResult> result(Digest auction) {
-        CompletableFuture<CertifiedResult> result = inquire(
-                        0, Call.get(Urls.result(auction) + WAIT), reply -> result(auction, reply))
-                .awaitingResult(auction, closeNs(auction))
-                .proven();
-        ResultPractice.whileAwaiting(result, cluster);
-        return result;
+        return results.result(auction);
     }
 
     /**
@@ -334,93 +272,22 @@ public final class Reader {
      * that at hand. A confidential auction with divisible lots needs {@link #as the account's key}.
      */
     public CompletableFuture<Optional<List<Win>>> wins(AuctionInfo auction, String account) {
-        return client.placements().inShardOf(account, auction, shard -> wins(auction, account, shard));
-    }
-
-    private CompletableFuture<Optional<List<Win>>> wins(AuctionInfo auction, String account, int shard) {
-        return credential.show(
-                client,
-                Call.get(Urls.wins(auction.id(), account) + WAIT),
-                call -> inquire(
-                                shard,
-                                call,
-                                reply -> reply.as(Replies.Wins.class)
-                                        .proved()
-                                        .map(proved -> verified(proved, isProved(proved, auction.id(), account, shard))
-                                                .wins()))
-                        .awaitingResult(auction.id(), auction.closeNs())
-                        .after(turnAfterTheClose(auction))
-                        .noticed()
-                        .proven());
-    }
-
-    /**
-     * Every trader asks at the close, while the last receipts and the cut are on their way. An auction with many lots has many
-     * traders and no result so soon, so there each waits a random while.
-     */
-    private Duration turnAfterTheClose(AuctionInfo auction) {
-        long lastNs = Math.min(auction.lots() * TURNS_PER_LOT.toNanos(), LAST_TURN.toNanos());
-        long leftNs = auction.closeNs() - client.clock().guessNs();
-        return Duration.ofNanos(
-                auction.hasEnded() || leftNs > lastNs
-                        ? 0
-                        : leftNs + ThreadLocalRandom.current().nextLong(lastNs * 2 / 5, lastNs + 1));
-    }
-
-    private boolean isProved(ProvedWins proved, Digest auction, String account, int shard) {
-        return proved.statementFor(auction, account)
-                .filter(statement -> client.certificates()
-                        .verify(shard, statement, proved.certificate())
-                        .join())
-                .isPresent();
+        return results.wins(auction, account);
     }
 
     /** Waits for the result from one validator, also while it is down, until the future is cancelled. */
     public CompletableFuture<CertifiedResult> resultFrom(int validator, Digest auction) {
-        CompletableFuture<CertifiedResult> result = new CompletableFuture<>();
-        pollResult(validator, auction, result);
-        ResultPractice.whileAwaiting(result, cluster);
-        return result;
+        return results.resultFrom(validator, auction);
     }
 
     /** Waits for the result of the lot at this position in the listing. */
     public CompletableFuture<ProvedLot> lot(Digest auction, int lot) {
-        return inquire(0, Call.get(Urls.lot(auction, lot) + WAIT), reply -> {
-                    ProvedLot proved = reply.as(ProvedLot.class);
-                    return verified(proved, proved.lot() == lot && proved.verify(cluster, auction));
-                })
-                .awaitingResult(auction, closeNs(auction))
-                .proven();
+        return results.lot(auction, lot);
     }
 
     /** The same for several lots, in the order given, at little more than the cost of one. */
     public CompletableFuture<List<ProvedLot>> lots(Digest auction, List<Integer> lots) {
-        List<CompletableFuture<List<ProvedLot>>> runs = lots.stream()
-                .gather(Gatherers.windowFixed(Limits.LOTS))
-                .map(run -> inquire(
-                                0, Call.get(Urls.lots(auction, run) + "&waitMs=" + Inquiry.POLL.toMillis()), reply -> {
-                                    ProvedLots proved = reply.as(ProvedLots.class);
-                                    boolean asked = proved.each().stream()
-                                            .map(ProvedLot::lot)
-                                            .toList()
-                                            .equals(run);
-                                    return verified(proved, asked && proved.verify(cluster, auction))
-                                            .each();
-                                })
-                        .awaitingResult(auction, closeNs(auction))
-                        .proven())
-                .toList();
-        return Futures.map(
-                Futures.all(runs), all -> all.stream().flatMap(List::stream).toList());
-    }
-
-    /** An auction that this reader has not seen open is taken to have just closed. */
-    private long closeNs(Digest auction) {
-        return Stream.concat(matched.stream(), client.rolls().lastSeen().stream())
-                .filter(info -> info.id().equals(auction))
-                .mapToLong(AuctionInfo::closeNs)
-                .findAny()
-                .orElseGet(client.clock()::guessNs);
+        return results.lots(auction, lots);
     }
 
     /** One lot's whole revealed set, in rank order. */
@@ -597,25 +464,6 @@ public final class Reader {
             throw new MalformedException("its " + answer.getClass().getSimpleName() + " does not verify");
         }
         return answer;
-    }
-
-    private void pollResult(int validator, Digest auction, CompletableFuture<CertifiedResult> result) {
-        if (!result.isDone()) {
-            // The pause runs beside the poll, so a poll that took its time is renewed at once.
-            CompletableFuture<Boolean> pause =
-                    new CompletableFuture<Boolean>().completeOnTimeout(true, RETRY_MS, TimeUnit.MILLISECONDS);
-            CompletableFuture<Void> poll = client.call(validator, 0, Call.get(Urls.result(auction) + WAIT))
-                    .thenAcceptAsync(reply -> result.complete(result(auction, reply)));
-            // A poll that is never answered is renewed too. Its connection may stay open for other requests' sake.
-            var _ = CompletableFuture.allOf(poll, pause)
-                    .orTimeout(Inquiry.POLL.plus(Inquiry.PATIENCE).toMillis(), TimeUnit.MILLISECONDS)
-                    .whenCompleteAsync((_, _) -> pollResult(validator, auction, result));
-        }
-    }
-
-    private CertifiedResult result(Digest auction, Reply reply) {
-        CertifiedResult result = reply.as(CertifiedResult.class);
-        return verified(result, result.auction().equals(auction) && result.verify(cluster));
     }
 
     /** A reader that takes a doubt also takes the word of validators that have restarted in the outage. */

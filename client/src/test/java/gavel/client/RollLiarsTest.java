@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What liars can make a client believe by extracts and pushes. The simulator shows what they can get signed. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -218,6 +219,18 @@ class RollLiarsTest {
 
         servers.script = asked -> asked.reply(extract(question(asked), 0, scheduled(Stage.CLOSED), now(0)));
         assertThat(read.join().stage()).isEqualTo(Stage.CLOSED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "all pages would ask anew whenever rolls are slow", withExceptions = AssertionError.class)
+    void aPageSoonLeavesAValidatorThatFallsSilentAtAClose() throws Exception {
+        AuctionInfo closing = new AuctionInfo(AUCTION, "day", Times.nowNs(), 1, Stage.OPEN, Optional.empty());
+        Schedule schedule = new Schedule(0, List.of(closing), Optional.empty());
+        servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
+        try (Watch _ = watch()) {
+            kept.take();
+            assertThat(kept.poll(10, TimeUnit.SECONDS)).isNotNull();
+        }
     }
 
     /** For twenty polls, an hour after the close. */
