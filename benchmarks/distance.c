@@ -1,16 +1,18 @@
 // Makes the processes of one machine far apart, for kernels without netem. Linux only, and it needs CAP_NET_ADMIN.
 //
-//     distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT
+//     distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT [CORES PACKET_US STOLEN_PERCENT]
 //
 // It reads a TUN device, and gives each packet back after half a round trip with its two addresses swapped. So a process that
 // dials the device's far address reaches a listener on this machine. A connection's packets stay in order.
 // SIGUSR1 starts a census of a rehearsal's segments, and SIGUSR2 prints it. TLS hides their kinds, but their sizes tell.
+// The first CORES cores share a cost for each packet, as a virtual machine pays its tunnel, and each loses a part of its time.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
@@ -37,7 +39,7 @@ struct queue {
     int64_t latest_of_flow[FLOWS];
 };
 
-static double one_way_ms, jitter_ms, loss;
+static double one_way_ms, jitter_ms, loss, packet_ns_each, stolen;
 static atomic_long carried, lost;
 
 // A rehearsal's validators listen from FIRST_PORT up, for peers on the even ports and for clients on the odd ones.
@@ -57,10 +59,24 @@ static void classify(const unsigned char *bytes, size_t size) {
     census[listener % 2 == 0 ? 2 : listener == from][kind]++;
 }
 
-static int64_t step_now(void) {
+static int64_t ns_on(clockid_t clock) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return (now.tv_sec * 1000000000LL + now.tv_nsec) / STEP_NS;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+static int64_t step_now(void) {
+    return ns_on(CLOCK_MONOTONIC) / STEP_NS;
+}
+
+static void *take_toll(void *core) {
+    cpu_set_t only = {};
+    CPU_SET((intptr_t) core, &only);
+    sched_setaffinity(0, sizeof only, &only);
+    for (int64_t began = ns_on(CLOCK_MONOTONIC);; nanosleep(&(struct timespec){0, 10 * STEP_NS}, NULL)) {
+        int64_t owed = carried * packet_ns_each + (ns_on(CLOCK_MONOTONIC) - began) * stolen;
+        while (ns_on(CLOCK_THREAD_CPUTIME_ID) < owed) {}
+    }
 }
 
 static void hold(struct queue *queue, const unsigned char *bytes, size_t size, int64_t due) {
@@ -103,8 +119,8 @@ static void *carry(void *argument) {
 }
 
 int main(int count, char **words) {
-    if (count != 5) {
-        fputs("usage: distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT\n", stderr);
+    if (count != 5 && count != 8) {
+        fputs("usage: distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT [CORES PACKET_US STOLEN_PERCENT]\n", stderr);
         return 2;
     }
     one_way_ms = atof(words[2]) / 2, jitter_ms = atof(words[3]), loss = atof(words[4]) / 100;
@@ -124,6 +140,10 @@ int main(int count, char **words) {
             perror("distance");
             return 1;
         }
+    }
+    for (intptr_t core = 0; count == 8 && core < atoi(words[5]); core++) {
+        packet_ns_each = atof(words[6]) * 1000 / atoi(words[5]), stolen = atof(words[7]) / 100;
+        pthread_create(&(pthread_t){0}, NULL, take_toll, (void *) core);
     }
     for (int got; sigwait(&end, &got) == 0 && got != SIGTERM; fflush(stdout)) {
         for (int way = 0; way < WAYS; way++) {

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.crypto.dkg.Ceremony;
@@ -148,6 +149,18 @@ final class Day {
         ByteBuffer entry = ByteBuffer.wrap(bids(id, 8).bytes()).putLong(Entries.LINK_AT, Link.position(lane, place));
         add(new LaneId(1, 2), new Sealer(cluster, id).sign(entry.array(), List.of(bidder)), 8);
         amounts.get(lane)[place] = Amounts.UNOPENABLE;
+        return this;
+    }
+
+    /** Adds bids that are known only from the cut, whose false links void the first so many of the busy lane. */
+    Day withFalseLinks(int count) {
+        List<Entries> linking = IntStream.range(0, count)
+                .mapToObj(place ->
+                        ByteBuffer.wrap(bids(id, 8).bytes()).putLong(Entries.LINK_AT, Link.position(BUSY, place)))
+                .map(entry -> new Sealer(cluster, id).sign(entry.array(), List.of(bidder)))
+                .toList();
+        add(new LaneId(1, 2), Entries.concat(linking), LongStream.generate(() -> 8).limit(count).toArray());
+        Arrays.fill(amounts.get(BUSY), 0, count, Amounts.UNOPENABLE);
         return this;
     }
 

@@ -70,6 +70,22 @@ class LinkedOpeningTest {
     }
 
     @Test
+    void anOpenerAsksAgainWithoutTheHeadsThatTheCutsLastLinksTakeAway() {
+        Openings late = new Openings(new Day(5, 7, 30, Duration.ZERO).withFalseLinks(6), 1);
+        ChunkId first = ChunkId.first(Optional.of(Day.BUSY));
+        // Most of a quorum has answered by the close, so only final heads are worth another round.
+        late.tamper = sent -> sent.message() instanceof Shared && sent.from() > 4 ? null : sent;
+        late.close();
+        late.agenda.runFor(ofMillis(30));
+        late.tamper = sent -> sent;
+        late.assertOpensWithin(ofSeconds(5));
+        assertThat(late.evidence(1))
+                .filteredOn(chunk -> chunk.id().equals(first))
+                .singleElement()
+                .matches(chunk -> chunk.combination().skips().count() == 6);
+    }
+
+    @Test
     void anEarlyShareCountsForNothingOnceALinkDecidesItsBid() {
         Openings voided = new Openings(new Day(5, 7, 30, Duration.ZERO).withFalseLinkTo(Day.BUSY, 3), 1);
         voided.close();
