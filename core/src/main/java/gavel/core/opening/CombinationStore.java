@@ -38,6 +38,8 @@ import java.util.function.IntFunction;
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class CombinationStore {
     private static final int MAX_WANTED = 64;
+    private static final int MISSES_IN_VAIN = 3;
+    private static final int WANTED_IN_VAIN = 2;
     private static final int MOST_IN_A_JOB = 16;
 
     private record Pending(ChunkState state, int sender) {}
@@ -57,6 +59,12 @@ final class CombinationStore {
 
     /** The chunks that were found so late that the others have had time to combine them. */
     private final Set<ChunkId> foundLate = new HashSet<>();
+
+    /**
+     * Whether nobody seems to have what is missing here, as when all wait for one slow member. Questions about every chunk
+     * would then take much of that member's time.
+     */
+    private boolean inVain;
 
     CombinationStore(Parts parts, Consumer<ChunkState> review) {
         this.parts = parts;
@@ -124,11 +132,20 @@ final class CombinationStore {
     /** Asks for the combinations that are overdue, the oldest first. */
     void fetchOverdue() {
         Turns turns = parts.turns();
-        parts.chunks().uncombined().stream()
+        List<ChunkId> overdue = parts.chunks().uncombined().stream()
                 .limit(MAX_WANTED)
                 .filter(state ->
                         foundLate.contains(state.id) || turns.waitedNs(turns.readyNs(state)) >= turns.retryNs())
-                .forEach(state -> fetcher.want(state.id));
+                .map(state -> state.id)
+                .toList();
+        inVain |= !overdue.isEmpty() && fetcher.misses(overdue.getFirst()) >= MISSES_IN_VAIN;
+        for (int at = 0; at < overdue.size(); at++) {
+            if (!inVain || at < WANTED_IN_VAIN) {
+                fetcher.want(overdue.get(at));
+            } else {
+                fetcher.pause(overdue.get(at));
+            }
+        }
     }
 
     void stop() {
@@ -249,6 +266,7 @@ final class CombinationStore {
                     .ifPresent(testimony -> Tables.TESTIMONIES.put(
                             self.store(), testimony, parts.auction(), whole.chunk(), combination.digest()));
             Tables.keep(self.store(), Tables.COMBINATIONS, combination, parts.auction(), whole.chunk());
+            inVain &= state.confirmed(combination.skips(), combination.claim()).isPresent();
             parts.chunks().move(state, next);
             // The sender has the combination, so whatever it still asks needs no answer.
             List.of(Ask.class, Propose.class).forEach(kind -> inbox.take(sender, state.id, kind));

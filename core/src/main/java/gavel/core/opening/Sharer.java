@@ -54,10 +54,13 @@ final class Sharer {
             }
         });
         proposal(opener, state.id).ifPresent(propose -> {
-            Offer offer = given.offers.get(opener);
-            if (offer != null && offer.proposal().equals(propose)) {
+            // With only a quorum up, all who take a chunk over make the same proposal.
+            Optional<Offer> offer = given.offers.values().stream()
+                    .filter(it -> it.proposal().equals(propose))
+                    .findFirst();
+            if (offer.isPresent()) {
                 inbox.take(opener, state.id, Propose.class);
-                parts.self().send(opener, offer.confirm());
+                answer(state, opener, offer.get());
             } else {
                 parts.jobs().add(Step.FOLD, opener, state.id, () -> confirm(state, opener));
             }

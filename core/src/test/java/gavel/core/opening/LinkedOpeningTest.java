@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.message.OpeningMessage.Want;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,6 +84,23 @@ class LinkedOpeningTest {
                 .filteredOn(chunk -> chunk.id().equals(first))
                 .singleElement()
                 .matches(chunk -> chunk.combination().skips().count() == 6);
+    }
+
+    @Test
+    void whileAllWaitForOneMemberTheyAskForFewOfTheCombinationsThatNobodyHas() {
+        all.crash(6, 7);
+        all.tamper = sent -> sent.message() instanceof Shared && sent.from() == (sent.to() == 5 ? 4 : 5) ? null : sent;
+        all.close();
+        all.agenda.runFor(ofSeconds(3));
+        all.traffic.clear();
+        all.agenda.runFor(ofSeconds(2));
+        assertThat(all.sent(Want.class).stream()
+                        .filter(sent -> sent.from() == 1)
+                        .map(sent -> ((Want) sent.message()).chunk())
+                        .distinct())
+                .hasSizeLessThan(3);
+        all.tamper = sent -> sent;
+        all.assertOpensWithin(ofSeconds(5));
     }
 
     @Test
