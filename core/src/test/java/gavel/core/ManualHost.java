@@ -21,6 +21,7 @@ public final class ManualHost extends VirtualHost {
     public final Map<Busy, Integer> busy = new EnumMap<>(Busy.class);
     public boolean diskStalled;
     public boolean coresFull;
+    public boolean oneCore;
 
     /** Other jobs never end, as behind a long backlog. */
     public boolean onlyUrgentWork;
@@ -85,6 +86,11 @@ public final class ManualHost extends VirtualHost {
     @Override
     public void after(Duration delay, Runnable action) {
         agenda.after(delay, action);
+    }
+
+    @Override
+    public int workers() {
+        return oneCore ? 1 : super.workers();
     }
 
     @Override

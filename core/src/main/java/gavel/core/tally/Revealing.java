@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>During bidding, firm batches go into the {@link Register}, one job at a time.
- *   <li>From the close entry, beside the opening, the funds are judged, and each lot is sorted and hashed.
+ *   <li>From the close entry, beside the opening, the funds are judged, and each lot is sorted and hashed. One core does that only when idle, until its shard is held.
  *   <li>With the amounts comes the credit limit, if the auction has one.
  * </ol>
  */
@@ -73,6 +73,9 @@ final class Revealing {
     }
 
     void advance() {
+        if (givesWay()) {
+            return;
+        }
         if (register != null && auction.closeEntry().isPresent() && lanes.complete()) {
             rank(register);
         } else if (register != null && firmEntries() - filedEntries > Math.min(filedEntries, ENTRIES_PER_JOB)) {
@@ -82,6 +85,16 @@ final class Revealing {
         if (pages != null) {
             opened.get().ifPresent(amounts -> reveal(pages, amounts));
         }
+    }
+
+    /** Every shard waits for this one's hold, and on one core the shares for that would lose whatever this takes. */
+    private boolean givesWay() {
+        return register != null
+                && self.host().workers() == 1
+                && auction.closeEntry().isPresent()
+                && !auction.held(self.shard())
+                && auction.unlock().isEmpty()
+                && self.host().spareWorkers() == 0;
     }
 
     private int firmEntries() {

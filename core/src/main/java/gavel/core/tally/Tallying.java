@@ -358,6 +358,7 @@ public final class Tallying {
         if (stopped || settled()) {
             return false;
         }
+        revealing.advance();
         for (SharedStatement statement : statements) {
             if (!certified.holdsWhole(statement.item())) {
                 statement.vote();

@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.crypto.dkg.Ceremony;
@@ -34,6 +33,7 @@ import gavel.wire.MerkleTree;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -159,7 +159,10 @@ final class Day {
                         ByteBuffer.wrap(bids(id, 8).bytes()).putLong(Entries.LINK_AT, Link.position(BUSY, place)))
                 .map(entry -> new Sealer(cluster, id).sign(entry.array(), List.of(bidder)))
                 .toList();
-        add(new LaneId(1, 2), Entries.concat(linking), LongStream.generate(() -> 8).limit(count).toArray());
+        add(
+                new LaneId(1, 2),
+                Entries.concat(linking),
+                LongStream.generate(() -> 8).limit(count).toArray());
         Arrays.fill(amounts.get(BUSY), 0, count, Amounts.UNOPENABLE);
         return this;
     }

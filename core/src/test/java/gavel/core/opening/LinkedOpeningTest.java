@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import gavel.core.message.OpeningMessage.Want;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import gavel.core.host.Store;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Shared;
+import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.Openings.Sent;
 import gavel.crypto.tdh2.Elements;

@@ -207,6 +207,10 @@ final class Tallies {
         new LinkedHashMap<>(running).forEach((peer, process) -> start(peer, process.host.afterCrash()));
     }
 
+    void hold(int shard) {
+        ledger.apply(List.of(new Command.HoldShard(auction.id(), shard, new Certificate(List.of()))));
+    }
+
     /** Logs the first settlement that was submitted, if it verifies. */
     void settle() {
         assertThat(submitted.getFirst().verify(cluster)).isTrue();

@@ -120,6 +120,24 @@ class TallyingTest {
     }
 
     @Test
+    void oneFullCoreLeavesItsRowsUntilItIsIdleOrTheShardIsHeld() {
+        Tallies day = new Tallies(1);
+        for (int validator = 1; validator <= 2; validator++) {
+            day.at(validator, 0).host.oneCore = true;
+            day.at(validator, 0).host.coresFull = true;
+        }
+        day.runMs(500);
+        assertThat(day.at(3, 0).results.published(day.auction.id())).isEmpty();
+        day.at(1, 0).host.coresFull = false;
+        day.runMs(500);
+        assertThat(day.at(3, 0).results.published(day.auction.id())).isPresent();
+        assertThat(day.at(2, 0).tallying.finished()).isFalse();
+        day.hold(0);
+        day.runMs(500);
+        assertThat(day.at(2, 0).tallying.finished()).isTrue();
+    }
+
+    @Test
     void aSlotIsInNoOtherShardOnlyOnceEachHasSaidSo() {
         Tallies day = new Tallies(3);
         day.runMs(200);
