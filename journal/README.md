@@ -172,6 +172,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The trader's oracle](oracle.md) | generated histories on the real client in simulated time, and which known bugs they found |
 | [A record of real clients](record-check-of-6.md) | the checker that stays in the project, and its first runs on a busy machine |
 | **Designs that ticks and the client's policy replaced** | |
+| [One-core shards](one-core-shards.md) | the roofline of a fortieth of the tenfold day, and what shortened its close |
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |
 | [Rounds](rounds.md) | the beat quickens only near the close, and the cut gives the last batch its receipts |

@@ -5,7 +5,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Says when a few milliseconds are worth less than the wakings and packets that waiting so long saves. That is while ticks
- * follow each other without a break and no close is near. A quiet process has nothing to save, and a closing one no time.
+ * follow each other without a break and no close is near. A quiet process has nothing to save, and a closing one no time,
+ * unless it has only one core.
  */
 public final class Thrift {
     public static final Duration ENDS_BEFORE_A_CLOSE = Duration.ofSeconds(10);
