@@ -104,6 +104,19 @@ class DirectInstructionsTest {
     }
 
     @Test
+    void changesOfOneLineThatAreSealedTogetherKeepTheirOrder() {
+        List<CompletableFuture<Saved>> all = IntStream.range(0, 600)
+                .mapToObj(i -> {
+                    String lot = List.of("north", "south", "east").get(i / 200);
+                    return i % 7 == 0 ? put(Put.withdrawal(lot, "1")) : put(bid(lot, 1, 220 - i % 200));
+                })
+                .toList();
+
+        all.forEach(DirectInstructionsTest::assertSaved);
+        assertThat(player.charged()).containsExactlyInAnyOrder("north 21", "east 21");
+    }
+
+    @Test
     void thoseThatShareAWriteCannotSpendTheSameFunds() {
         List<CompletableFuture<Boolean>> saved = IntStream.rangeClosed(1, 30)
                 .mapToObj(line -> put(bid("south", line, 20)).handle((it, failure) -> {

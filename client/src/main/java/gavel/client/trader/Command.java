@@ -188,11 +188,11 @@ final class Command {
 
     private Stored store(Caller caller, Reading reading, List<TimeBounds> times) {
         auction.sender.collect();
-        return auction.store.write(() -> storeInTurn(reading, timing(caller, reading, times)));
+        return auction.store.write(() -> storeInTurn(reading, timing(caller, reading, times), true));
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    Stored storeInTurn(Reading reading, Timing timing) {
+    Stored storeInTurn(Reading reading, Timing timing, boolean showsSteps) {
         Unsealed unsealed = auction.store.unsealed(auction);
         boolean isPut = request instanceof Request.Puts;
         // Only these keep to the lots that they name.
@@ -201,7 +201,9 @@ final class Command {
             unsealed.seal();
         }
         Planner.Planned planned = plan(reading, timing, unsealed.riseCents());
-        if (!unsealed.isApartFrom(planned, isPut && !auction.terms().hasLimit())) {
+        boolean byLine = isPut && !auction.terms().hasLimit();
+        if (!unsealed.isApartFrom(planned, byLine)
+                && !(byLine && !showsSteps && unsealed.isOverriddenBy(planned, timing))) {
             unsealed.seal();
             planned = plan(reading, timing, BigInteger.ZERO);
         }

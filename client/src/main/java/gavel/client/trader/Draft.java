@@ -22,6 +22,11 @@ record Draft(
         Origin origin,
         Scope scope,
         Optional<Word> original) {
+    Draft above(Draft earlier) {
+        Revision raised = revision.above(Math.min(Revision.MOST - 1, earlier.revision.value()));
+        return new Draft(id, raised, mark, amount, deposit, reference, origin, scope, original);
+    }
+
     @Override
     public String toString() {
         return "a value of " + id;

@@ -107,6 +107,15 @@ final class Timing {
         return wasUnsure;
     }
 
+    /** Whether this process was surely given a request at that moment before this one. */
+    boolean follows(Moment other) {
+        return other.runsTo(given) && !given.until(other).isPositive() && isAfterItsWay(other);
+    }
+
+    private boolean isAfterItsWay(Moment other) {
+        return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0;
+    }
+
     private Order order(Word word) {
         Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
         boolean isSince = given.until(other).isPositive() && !other.until(now).isNegative();
@@ -114,9 +123,7 @@ final class Timing {
         if (isSince && (given.runsTo(other) || other.runsTo(now))) {
             return Order.LATER;
         } else if (other.runsTo(given)) {
-            return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0
-                    ? Order.EARLIER
-                    : Order.UNKNOWN;
+            return isAfterItsWay(other) ? Order.EARLIER : Order.UNKNOWN;
         }
         long revision = word.precedence.revision();
         if (revision > Revision.at(presentNs).value() || isBeforeTheStart(revision)) {

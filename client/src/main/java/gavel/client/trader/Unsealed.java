@@ -4,10 +4,8 @@ import gavel.protocol.bid.Scope;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The drafts of the requests that share a write. They are sealed together, which costs each a quarter as much. Only for a turn. */
@@ -17,7 +15,8 @@ final class Unsealed {
     /** For each draft, its request's words. */
     private final List<List<Word>> owners = new ArrayList<>();
 
-    private final Set<LineId> lines = new HashSet<>();
+    /** Each line's latest. */
+    private final Map<LineId, Draft> lines = new HashMap<>();
 
     /** Each with whether a draft sweeps it. */
     private final Map<String, Boolean> lots = new HashMap<>();
@@ -32,9 +31,8 @@ final class Unsealed {
     List<Word> add(Planner.Planned planned) {
         List<Word> words = new ArrayList<>();
         for (Draft draft : planned.drafts()) {
-            drafts.add(draft);
+            drafts.add(lines.merge(draft.id(), draft, (earlier, later) -> later.above(earlier)));
             owners.add(words);
-            lines.add(draft.id());
             lots.merge(draft.id().lot(), draft.scope().equals(Scope.SWEEP), Boolean::logicalOr);
         }
         riseCents = riseCents.add(planned.riseCents().max(BigInteger.ZERO));
@@ -53,13 +51,35 @@ final class Unsealed {
      */
     boolean isApartFrom(Planner.Planned planned, boolean byLine) {
         Predicate<Draft> meets = draft -> (byLine && !draft.scope().equals(Scope.SWEEP))
-                ? lines.contains(draft.id()) || lots.getOrDefault(draft.id().lot(), false)
+                ? lines.containsKey(draft.id()) || lots.getOrDefault(draft.id().lot(), false)
                 : lots.containsKey(draft.id().lot());
         return drafts.isEmpty()
                 || (planned.isClean()
                         && planned.drafts().stream().noneMatch(meets)
                         && (byLine
                                 || planned.steps().stream().map(Plan.Step::lot).noneMatch(lots::containsKey)));
+    }
+
+    /**
+     * Whether such a plan of rows to put would have differed only in its steps and in its revisions, which {@link #add} raises.
+     * So a program that changes its last bid with each put still has them sealed together.
+     */
+    boolean isOverriddenBy(Planner.Planned planned, Timing timing) {
+        return planned.isClean()
+                // A row that is kept has not been looked at for slips.
+                && planned.steps().stream().noneMatch(step -> step.action() == Plan.Action.KEEP)
+                && planned.drafts().stream()
+                        .allMatch(draft -> draft.scope().equals(Scope.LINE)
+                                && !lots.getOrDefault(draft.id().lot(), false)
+                                && overrides(draft, timing));
+    }
+
+    /** A row on a named line may take its mark from the one before. */
+    private boolean overrides(Draft draft, Timing timing) {
+        Draft earlier = lines.get(draft.id());
+        return earlier == null
+                || (draft.id().line().number().isPresent()
+                        && timing.follows(earlier.origin().given()));
     }
 
     void seal() {
