@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby, and what a client makes of the outlook in a notice. */
 class StandbyTest extends OnScriptedCluster {
@@ -141,9 +140,6 @@ class StandbyTest extends OnScriptedCluster {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "if no copy has its notice in 95 ms, a fifth follows",
-            withExceptions = AssertionError.class)
     void fourCopiesAreAllEvenIfNoneIsAnswered() {
         ManualTransport client = toldOfAnEndlessWait();
 

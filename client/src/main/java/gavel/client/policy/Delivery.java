@@ -202,15 +202,21 @@ public final class Delivery {
             lookout.lookIn(LONG_NS);
         } else if (holders > 0 && deadline.untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
-            schedule((LONG_NS / 4) << Math.min(holders, 4), this::sendOne);
+            schedule((routes.isSlow() ? LONG_NS : LONG_NS / 4) << Math.min(holders, 4), this::sendOne);
         } else if (!lookout.noticed
                 && waves == 1
                 && routes.isBusy()
-                && deadline.untilCloseNs() > 4 * routes.noticeNs()
+                && (routes.isSlow() || deadline.untilCloseNs() > 4 * routes.noticeNs())
                 && send(1, 0, route -> route.isOpen() && !standby.isAt(route))) {
             // One copy is fewer packets than a ping on each, and there is time for it to meet a dead validator too.
             takeAPlace();
-        } else if (!lookout.noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
+        } else if (lookout.noticed && excused && routes.haveAllSaidSlow(attempts.asked())) {
+            lookout.lookIn(deadline.grown(routes.trustNs(), 1));
+        } else if (!lookout.noticed
+                || !send(
+                        copies,
+                        excused ? (nowNs - startNs) / 2 : 0,
+                        route -> route.isOpen() && !(excused && route.hasSaidSlow(nowNs)))) {
             seek();
         }
     }
@@ -366,6 +372,7 @@ public final class Delivery {
         if (attempt.choosy && attempt.wave > 1) {
             // It bears out the word that the whole cluster is slow.
             lookout.noticed = true;
+            attempt.route.saidSlow(transport.monotonicNs());
             return;
         }
         // One that only admits to being slow must not rank behind one that sits on bids.

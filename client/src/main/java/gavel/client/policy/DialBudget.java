@@ -33,6 +33,11 @@ public final class DialBudget {
     private static final long BEFORE_A_CLOSE_NS = SECONDS.toNanos(180);
     private static final long AFTER_A_CLOSE_NS = SECONDS.toNanos(120);
 
+    /** So near the close of a slow cluster, a handshake would come too late for its bid, and delay everyone's result. */
+    private static final long HUSH_BEFORE_NS = SECONDS.toNanos(2);
+
+    private static final long HUSH_AFTER_NS = SECONDS.toNanos(3);
+
     /** A dial that has no turn by then fails, as one that is not answered does. */
     private static final long LONGEST_WAIT_NS = SECONDS.toNanos(5);
 
@@ -130,6 +135,11 @@ public final class DialBudget {
         return closeNs != null && closeNs - transport.wallNs() < BEFORE_A_CLOSE_NS;
     }
 
+    private boolean isAtAClose() {
+        Long closeNs = closesNs.ceiling(transport.wallNs() - HUSH_AFTER_NS);
+        return closeNs != null && closeNs - transport.wallNs() < HUSH_BEFORE_NS;
+    }
+
     private boolean areDialsUnanswered() {
         long nowNs = transport.monotonicNs();
         ValidatorSet unanswered = timedOut;
@@ -166,6 +176,9 @@ public final class DialBudget {
         if (!isSlow() || transport.isClosed()) {
             turns = nowNs - nextTurnNs > Patience.MEMORY_NS ? 0 : turns;
             return true;
+        }
+        if (isAtAClose() && routes.isHeldInASlowCluster()) {
+            return false;
         }
         if (routes.count(Route::isOpen) + underWay.size() < FREE_CONNECTIONS && !areDialsUnanswered()) {
             return true;

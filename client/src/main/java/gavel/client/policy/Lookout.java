@@ -30,7 +30,7 @@ final class Lookout {
     void onWave(long extraNs) {
         noticed = false;
         receiptDueNs = transport.monotonicNs() + extraNs + delivery.deadline.grown(routes.wordNs(), 1);
-        lookIn(extraNs + delivery.deadline.grown(routes.noticeNs(), 4));
+        lookIn(extraNs + delivery.deadline.grown(routes.noticeNs(delivery.deadline.untilCloseNs()), 4));
     }
 
     /** @param notices how many its sender has sent */

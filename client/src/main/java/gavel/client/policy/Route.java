@@ -42,6 +42,8 @@ final class Route {
     private long blamedNs;
     private boolean named;
     private long namedNs;
+    private boolean hasSaidSlow;
+    private long saidSlowNs;
     private int entriesInFlight;
     private long roundTripNs = Long.MAX_VALUE;
 
@@ -74,6 +76,17 @@ final class Route {
                     case CLOSED -> Grade.UNCONNECTED;
                 };
         return blamed.compareTo(plain) > 0 ? blamed : plain;
+    }
+
+    /** It has refused a copy because its own receipts are slow. */
+    void saidSlow(long nowNs) {
+        hasSaidSlow = true;
+        saidSlowNs = nowNs;
+    }
+
+    /** Whether it did so just now. An honest one would do so again, and a liar is no use. */
+    boolean hasSaidSlow(long nowNs) {
+        return hasSaidSlow && nowNs - saidSlowNs < Deadline.LONG_NS;
     }
 
     boolean isNamed(long nowNs) {

@@ -160,9 +160,16 @@ public final class Routes {
 
     /** Where ticks are slow, notices wait in the same queues, and a copy for each late one would keep those full. */
     long noticeNs() {
+        return noticeNs(Long.MAX_VALUE);
+    }
+
+    /** A slow cluster's word buys at most half of the time that is left. */
+    long noticeNs(long untilCloseNs) {
         long calmNs = calmNoticeNs();
-        long busyNs = Math.clamp(TimeUnit.MILLISECONDS.toNanos(expectedMs), calmNs * 3 / 2, calmNs * 5 / 2);
-        return Math.max(notice.ns(roundTripNs, transport.monotonicNs()), isBusy() ? busyNs : 0);
+        long expectedNs = TimeUnit.MILLISECONDS.toNanos(expectedMs);
+        long busyNs = isBusy() ? Math.clamp(expectedNs, calmNs * 3 / 2, calmNs * 5 / 2) : 0;
+        long slowNs = isSlow() ? Math.min(Math.min(expectedNs, untilCloseNs) / 2, DialBudget.SLOW_NS) : 0;
+        return Math.max(notice.ns(roundTripNs, transport.monotonicNs()), Math.max(busyNs, slowNs));
     }
 
     long calmNoticeNs() {
@@ -234,6 +241,13 @@ public final class Routes {
         return count(route -> !except.has(route.validator) && route.grade(nowNs).compareTo(Grade.BUSY) < 0) > 0;
     }
 
+    /** Whether the connections outside {@code except} that answer have all just refused a copy, and there are some. */
+    boolean haveAllSaidSlow(ValidatorSet except) {
+        long nowNs = transport.monotonicNs();
+        Predicate<Route> answers = route -> route.isOpen() && isHope(route, except, nowNs);
+        return count(answers) > 0 && count(answers.and(route -> !route.hasSaidSlow(nowNs))) == 0;
+    }
+
     /** Not if every connection is silent, or more than may be gone. A handshake would add to everyone's trouble. */
     boolean mayDialFreely() {
         long nowNs = transport.monotonicNs();
@@ -267,6 +281,13 @@ public final class Routes {
     /** Whether validators are short enough of time that their packets count for more than a bid's last milliseconds. */
     boolean isBusy() {
         return expectedMs > BUSY_MS && transport.monotonicNs() - outlookNs < Route.HEARSAY_NS;
+    }
+
+    /** Whether a validator that answers has a bid, and the latest to take one said that receipts are very slow. */
+    boolean isHeldInASlowCluster() {
+        long nowNs = transport.monotonicNs();
+        return TimeUnit.MILLISECONDS.toNanos(expectedMs) > DialBudget.SLOW_NS
+                && count(route -> route.isOpen() && route.entriesInFlight() > 0 && !route.isSilent(nowNs)) > 0;
     }
 
     /** Whether they have no time for standbys. In the last seconds the load grows faster than outlooks can tell. */

@@ -162,7 +162,8 @@ final class Direct {
     private Runnable store(Given given, List<Sent> rows) {
         try {
             Time time = dated(given.caller());
-            Command.Stored stored = given.command().storeInTurn(auction.survey.last(), timing(given.caller(), time), false);
+            Command.Stored stored =
+                    given.command().storeInTurn(auction.survey.last(), timing(given.caller(), time), false);
             return stored.planned().isClean()
                     ? () -> send(given, stored, time, rows)
                     : () -> answer(given, () -> {
