@@ -55,6 +55,16 @@ Calls are also half a receipt's wait apart, between 150 and 500 ms.
 | it goes by stolen time | if all are short, all would shed |
 | it refuses connections | a spare's probe, or an urgent order, would take it for gone |
 
+On one machine its gain could not be told from the host's noise. Seven cold validators shared 12 cores of an EPYC without AVX-512, two were silent, and one survivor ran 40% of the time
+(`COMMANDS=4 FIRST_FAULT=-12000,slow,leader+2,40, benchmarks/starved-day.sh 0-11 12-31 --validators 7 --threshold 5 --scale 0.03 --seconds 30 --faults silence_spare`, seeds 410 to 412, in turn).
+
+| | missed | rush wait, ms | cold commands' 99% | the host kept the cores waiting, s |
+| --- | --- | --- | --- | --- |
+| 371af45e | 1; 0; 0 | 3,209; 3,860; 1,333 | 3,832; 8,221; 1,744 | 164; 179; 64 |
+| 6d173da5 | **8,897**; 0; 1 | 18,711; 1,248; 1,197 | 32,948; 1,470; 1,375 | 601; 13; 37 |
+
+The waits follow the last column. In the run that collapsed the host was starving everyone, and these runs cannot rule out that shedding made it worse.
+
 Liars cannot name a validator alone. With honest peers' help they can name some that are nearly the latest, which costs those only their new clients.
 
 ## Wrong guesses

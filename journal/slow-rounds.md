@@ -50,6 +50,10 @@ Four cold validators and 1,600 clients shared four cores, and two validators res
 
 More were missed in all, nearly all from the last 4 s. The outage lasted about 12 s, and these runs cannot say whether the machine was the cause. A sixth of the clients had both their connections to the two that restarted, which is about as many as lost bids, so they probably waited for handshakes.
 
+That case was run again with every dial timed, on four shared cores. Even a *refused* connection took 1.3 to 2.9 s, and handshakes took up to 10 s, the same at all four validators, restarted or not.
+So those clients waited for the load generator's own event loops, and the case says little about the cluster. It missed 7 at b7aea572, and 816 and 1,968 at 6d173da5 and just after, with 5, 202 and 202 passed over.
+The last run logged its dials. Whether that difference is the machine's is not known.
+
 ## What is left
 
 - With syncs of 2 s, 16 batches last about half of a round, and bids from 6.8 s before the close still get no receipt. The close itself then takes longer than a client waits, so some of those may count. That was not checked.
