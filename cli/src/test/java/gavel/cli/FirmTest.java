@@ -123,7 +123,8 @@ class FirmTest {
         JsonNode log = Json.decode(
                 JsonNode.class, firm("log", "--json", "--user", "anna").out());
         assertThat(log.findValuesAsText("action"))
-                .containsExactly("replace", "withdraw", "set", "set", "again", "put book", "put", "put", "place");
+                .containsExactly(
+                        "replace", "withdraw", "set", "set", "again", "put book", "put and withdraw", "put", "place");
         assertThat(log.get(0).path("result").asText()).contains("not done", "anna may trade only on N");
         assertThat(log.get(8).path("result").asText()).isEqualTo("confirmed");
         assertThat(firm("log").out()).doesNotContain("\u001b").contains("<b>").hasLineCount(13);

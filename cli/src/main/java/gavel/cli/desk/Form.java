@@ -228,12 +228,21 @@ record Form(
 
         Deed deed() {
             return new Deed(
-                    isBook() ? "put book" : "put",
+                    action(),
                     isBook(),
                     List.of(),
                     Stream.concat(bids.stream(), withdrawals.stream())
                             .flatMap(List::stream)
                             .toList());
+        }
+
+        private String action() {
+            if (isBook()) {
+                return "put book";
+            } else if (withdrawals.orElse(List.of()).isEmpty()) {
+                return "put";
+            }
+            return bids.orElse(List.of()).isEmpty() ? "put withdraw" : "put and withdraw";
         }
 
         /** As pages list it while it waits. */

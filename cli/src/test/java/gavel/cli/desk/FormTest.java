@@ -8,6 +8,7 @@ import gavel.client.trader.BidName;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Wish;
+import gavel.protocol.file.Json;
 import org.junit.jupiter.api.Test;
 
 class FormTest {
@@ -29,6 +30,20 @@ class FormTest {
                 .isEqualTo(new Request.Replace(Repricing.FILE.read(NAME, LIST).rows()));
         assertThat(request(Form.Kind.WITHDRAW))
                 .isEqualTo(new Request.Withdraw(BidName.FILE.read(NAME, LIST).rows()));
+    }
+
+    @Test
+    void theLogTellsADirectWithdrawalFromABid() {
+        String bids = "\"bids\": [{\"lot\": \"north\", \"amount\": \"1\"}]";
+        String withdrawals = "\"withdrawals\": [{\"lot\": \"south\"}]";
+
+        assertThat(action(bids)).isEqualTo("put");
+        assertThat(action(withdrawals)).isEqualTo("put withdraw");
+        assertThat(action(bids + "," + withdrawals)).isEqualTo("put and withdraw");
+    }
+
+    private static String action(String fields) {
+        return Json.decode(Form.Direct.class, "{" + fields + "}").deed().action();
     }
 
     private static Request request(Form.Kind kind) {
