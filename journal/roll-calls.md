@@ -157,5 +157,13 @@ It reads the time, the auction and up to 4,096 entries by an extract, and has no
 A row takes five multiplications and a signature, which are 0.43 ms at best, so sealing alone needs 4.3 s on one thread. Three of the five have a fixed base for which libsodium keeps no table. Going further takes workers, or our own kernel.
 
 The arithmetic now goes in batches, which up to seven workers share with the caller's thread through shared memory, so the calls stay synchronous. A list of up to 16,384 entries comes in one extract, where it was a search.
-Receipts are checked by libsodium, and neighbouring paths share their hashes. On the same four busy cores sealing, placing and listing went from 5.9 to 7.5, 4.4 to 4.8 and 5.4 to 6.7 s (two runs) to 3.1 to 3.5, 2.7 to 3.7 and 2.6 to 3.3 s (three).
-So the list meets its target, and the book's 6 s do not. Members with hashed keys and no proof would take a quarter of the time, and [were undone for secrecy's sake](sets-review.md).
+Receipts are checked by libsodium, and neighbouring paths share their hashes.
+
+| `measure-book.ts`, with its four validators on eight quiet cores of an AVX2 EPYC. Three runs each, in turn | 03201724 | 242e2cce |
+| --- | --- | --- |
+| sealing, s | 7.3 to 7.5 | 2.2 to 2.4 |
+| placing, s | 2.3 to 2.7 | 1.9 to 2.1 |
+| listing, s | 5.4 to 5.6 | 1.9 to 2.2 |
+
+So the book takes 4.3 to 4.4 s and its list 2 s. On four busy cores each step took about 3 s, and the book misses its target. The parts were not timed apart.
+Members with hashed keys and no proof would take a quarter of the time, and [were undone for secrecy's sake](sets-review.md).
