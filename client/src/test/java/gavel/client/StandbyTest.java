@@ -170,6 +170,59 @@ class StandbyTest extends OnScriptedCluster {
         return client;
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 60", "110, 110", "300, 125", "2000, 400"})
+    void theLongerReceiptsTakeTheLongerANoticeMay(int toldMs, int lateMs) {
+        ManualTransport client = keeping();
+        client.expectTheClose();
+        var _ = client.send(entry(1));
+        client.runMs(20);
+        notice(client, new Outlook(toldMs, 0));
+        var _ = client.send(entry(2));
+        client.pings = 0;
+
+        client.runMs(lateMs - 15);
+        assertThat(client.requests.size() + client.pings).isEqualTo(2);
+        client.runMs(30);
+        assertThat(client.requests.size() + client.pings).isGreaterThan(2);
+    }
+
+    @Test
+    void whileASlowClusterHoldsItsLastBidAClientDialsNobody() {
+        ManualTransport client = new ManualTransport(servers.cluster, 5, 1);
+        client.keeps = _ -> true;
+        client.expectTheClose();
+        client.runMs(ManualTransport.CLOSE_MS - 700 - client.nowMs());
+        var _ = client.send(entry(1));
+        client.runMs(20);
+        notice(client, new Outlook(1_500, 0));
+        client.swamped = true;
+        client.dials = 0;
+
+        client.connect(SIZE);
+        client.runMs(3_400);
+        assertThat(client.dials).isZero();
+        client.runMs(1_000);
+        assertThat(client.dials).isPositive();
+    }
+
+    @Test
+    void validatorsThatHaveJustRefusedACopyForSlownessGetNoneOfTheNextBid() {
+        ManualTransport client = new ManualTransport(servers.cluster, 5, 1);
+        client.keeps = request -> request.withinNs() > 200_000_000;
+        client.script = _ -> Answers.all(1, new Answers.Refused(Reason.BUSY, 0));
+        client.runMs(ManualTransport.CLOSE_MS - 700 - client.nowMs());
+        for (int bid = 1; bid <= 2; bid++) {
+            var _ = client.send(entry(bid));
+            client.runMs(20);
+            notice(client, new Outlook(1_500, 0));
+            client.runMs(300);
+        }
+
+        // Only the first bid's holder has refused nothing.
+        assertThat(client.requests).hasSize(1 + 4 + 1 + 1);
+    }
+
     private static void notice(ManualTransport client, Outlook outlook) {
         Errands.Listener listener = client.kept.getLast();
         listener.onOutlook(outlook);
