@@ -42,7 +42,7 @@ public final class DatagramPort {
                         receive(packet);
                     }
 
-                    /** An error loses one datagram. */
+                    // An error loses one datagram.
                     @Override
                     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {}
                 })

@@ -146,8 +146,8 @@ class DatagramsTest implements SocketWatcher {
     }
 
     private void ping() {
-        var _ = CompletableFuture.supplyAsync(() -> links.to(1).call(Call.get(Frames.PING)), links.loop())
-                .join()
+        var _ = CompletableFuture.supplyAsync(() -> links.to(1), links.loop())
+                .thenComposeAsync(link -> link.call(Call.get(Frames.PING)), links.loop())
                 .join();
     }
 

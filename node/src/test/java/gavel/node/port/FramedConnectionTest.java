@@ -101,8 +101,8 @@ class FramedConnectionTest {
                 .write(new Frames.RequestHead(1, Frames.NO_BODY, Frames.PING, Optional.of(key.offer())).bytes());
         assertThat(read(socket).status()).isEqualTo(204);
         IntFunction<byte[]> request = id -> key.seal(head(id, "/thread", Frames.NO_BODY), new byte[0]);
-        try (DatagramSocket udp = new DatagramSocket(0, InetAddress.getByName("127.0.0.1"));
-                DatagramSocket elsewhere = new DatagramSocket(0, InetAddress.getByName("127.0.0.2"))) {
+        try (DatagramSocket udp = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"));
+                DatagramSocket elsewhere = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.2"))) {
             send(udp, request.apply(2));
             socket.getOutputStream().write(head(3, Frames.PING, Frames.NO_BODY));
             assertThat(read(socket).status()).isEqualTo(204);
