@@ -7,7 +7,7 @@ import gavel.core.host.Store;
 import gavel.core.message.Message;
 import gavel.core.recovery.Incarnation;
 import gavel.core.recovery.Recovery;
-import gavel.core.recovery.Takeover;
+import gavel.core.recovery.Leave;
 import gavel.crypto.group.Group;
 import gavel.node.api.Api;
 import gavel.node.host.CoreThread;
@@ -267,12 +267,12 @@ public final class Node implements AutoCloseable {
     }
 
     /** Lets the next start with this config take its process over from the machine that runs it now, once. */
-    public static void takeOver(NodeConfig config, Takeover takeover) {
+    public static void takeOver(NodeConfig config, Leave leave) {
         Cluster cluster = ClusterFile.read(config.cluster());
         Peer self = config.peerIn(cluster, KeyFolder.open(config.keys()));
         try (var database = new DataFolder(config.data()).open(cluster, self)) {
             write(database, store -> {
-                Recovery.takeOver(store, takeover);
+                Recovery.takeOver(store, leave);
                 return true;
             });
         }

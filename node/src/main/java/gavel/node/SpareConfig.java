@@ -1,6 +1,6 @@
 package gavel.node;
 
-import gavel.core.recovery.Takeover;
+import gavel.core.recovery.Leave;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.DurableFiles;
@@ -34,8 +34,8 @@ public record SpareConfig(
     private static final FileFormat<Post> POST = new FileFormat<>("post", 1, Post.class, false);
     private static final int FENCE_TIMEOUT_SECONDS = 20;
 
-    /** The shard that a spare has been given, with the takeover that its store has yet to be marked with. */
-    public record Post(Digest cluster, int shard, Optional<Takeover> takeover) {}
+    /** The shard that a spare has been given, with the leave that its store has yet to be marked with. */
+    public record Post(Digest cluster, int shard, Optional<Leave> leave) {}
 
     public SpareConfig {
         if (fence.filter(words -> words.isEmpty() || !Path.of(words.getFirst()).isAbsolute())
@@ -85,13 +85,13 @@ public record SpareConfig(
     }
 
     /** Gives it a shard for good. A spare that is running notices. */
-    public void post(int shard, Optional<Takeover> takeover) {
+    public void post(int shard, Optional<Leave> leave) {
         try {
             DurableFiles.createFolder(data);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        POST.write(postFile(), new Post(ClusterFile.read(cluster).id(), shard, takeover));
+        POST.write(postFile(), new Post(ClusterFile.read(cluster).id(), shard, leave));
     }
 
     private Path postFile() {

@@ -3,6 +3,8 @@ package gavel.node;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Address;
+import gavel.core.recovery.Leave;
 import gavel.client.Client;
 import gavel.client.Network;
 import gavel.core.recovery.Takeover;
@@ -78,7 +80,7 @@ class TakeoverTest {
             assertThat(nodes.get(config(3, 0)).health().ready()).isFalse();
 
             stop(config(3, 0));
-            Node.takeOver(config(3, 0), Takeover.RUNNING);
+            Node.takeOver(config(3, 0), new Leave(Takeover.RUNNING, new Address(spare.endpoint()), 1));
             start(config(3, 0));
             await(
                     "the first votes again",
@@ -119,7 +121,7 @@ class TakeoverTest {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.of(new Roster.Endpoint("127.0.0.1", LocalRoster.freePort(), LocalRoster.freePort())));
-        Node.takeOver(spare, takeover);
+        Node.takeOver(spare, new Leave(takeover, Address.LISTED, 0));
         return spare;
     }
 

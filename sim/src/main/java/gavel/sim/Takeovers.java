@@ -2,6 +2,8 @@ package gavel.sim;
 
 import static gavel.sim.world.Agenda.MS;
 
+import gavel.protocol.Moves;
+import gavel.core.recovery.Leave;
 import gavel.core.Validator;
 import gavel.core.message.Message;
 import gavel.core.recovery.Recovery;
@@ -197,8 +199,12 @@ final class Takeovers {
 
     private void allow(Machine spare, Takeover takeover) {
         agenda.tell(() -> spare + " takes over from a machine that is " + takeover);
+        // An administrator asks the machines that are up, and so may miss a move that is under way.
+        Moves known = new Moves(keys.cluster());
+        fleet.inShard(spare.peer().shard())
+                .forEach(machine -> machine.validator().ifPresent(it -> known.learn(it.moves().all())));
         spare.crash();
-        Recovery.takeOver(spare.disk(), takeover);
+        Recovery.takeOver(spare.disk(), Leave.of(takeover, known, spare.peer()));
         fleet.allowed(spare);
         spare.disk().afterSync(spare::start);
     }

@@ -269,8 +269,13 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .on("; takeovers")
                     .in(
                             "core.recovery.Recovery",
-                            "succession.mayMove() && hasEnoughWhole()",
-                            "(succession.mayMove() || !whereabouts.isHere()) && hasEnoughWhole()"),
+                            "if (succession.mayMove() && hasEnoughWhole()) {",
+                            """
+                            if (!whereabouts.isHere() && !succession.mayMove() && hasEnoughWhole()) {
+                                whereabouts.learn(List.of(gavel.protocol.Move.sign(self.cluster(), self.validator(), self.shard(),
+                                        Leave.of(Takeover.GONE, whereabouts.moves(), self.peer()).count() + 1, self.host().address(), self.identity())));
+                            }
+                            if (succession.mayMove() && hasEnoughWhole()) {"""),
             bug("a move that anyone can sign", PROGRESS)
                     .on("; liars.*; takeovers")
                     .in(

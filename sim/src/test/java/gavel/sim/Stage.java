@@ -4,6 +4,7 @@ import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
+import gavel.core.recovery.Leave;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.recovery.Recovery;
@@ -137,7 +138,7 @@ final class Stage {
         Machine spare = old.spare("spare", sameAddress);
         fleet.replace(old, spare, Takeover.GONE);
         fleet.allowed(spare);
-        Recovery.takeOver(spare.disk(), Takeover.GONE);
+        Recovery.takeOver(spare.disk(), new Leave(Takeover.GONE, old.address(), 0));
         spare.disk().afterSync(spare::start);
         return spare;
     }

@@ -1,5 +1,7 @@
 package gavel.cli.validator;
 
+import gavel.protocol.Moves;
+import gavel.core.recovery.Leave;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.core.host.Peer;
@@ -44,7 +46,8 @@ final class Replace extends Action {
         Cluster cluster = ClusterFile.read(own.cluster());
         NodeConfig.requireShard(cluster, own.shard());
         Peer peer = own.peerIn(cluster, KeyFolder.open(own.keys()));
-        Roster.Endpoint old = Probe.moves(cluster, peer.shard()).endpoint(peer.validator(), peer.shard());
+        Moves moves = Probe.moves(cluster, peer.shard());
+        Roster.Endpoint old = moves.endpoint(peer.validator(), peer.shard());
         boolean answers = Probe.health(cluster, peer, old).isPresent();
         String address = old.urlHost() + ":" + old.apiPort();
         if (answers == gone) {
@@ -54,9 +57,9 @@ final class Replace extends Action {
                             : "the process at %s does not answer. Make sure that its machine is off, and add --gone"
                                     .formatted(address));
         }
-        Takeover takeover = gone ? Takeover.GONE : Takeover.RUNNING;
+        Leave leave = Leave.of(gone ? Takeover.GONE : Takeover.RUNNING, moves, peer);
         free.ifPresentOrElse(
-                spare -> spare.post(peer.shard(), Optional.of(takeover)), () -> Node.takeOver(own, takeover));
+                spare -> spare.post(peer.shard(), Optional.of(leave)), () -> Node.takeOver(own, leave));
         print(
                 Map.of("shard", peer.shard(), "replaces", address),
                 out -> out.printf(

@@ -64,6 +64,9 @@ final class BootTable {
 
     private void remember(Boot boot) {
         latest.put(boot.validator(), boot);
-        self.learnBoot(boot.validator(), boot.number());
+        // Its votes must never take the number of another start of its own validator.
+        if (boot.validator() != self.validator() || !self.active()) {
+            self.learnBoot(boot.validator(), boot.number());
+        }
     }
 }

@@ -103,9 +103,9 @@ public final class Recovery {
     }
 
     /** Lets the next start on this disk take its process over from another machine, once. What the disk holds may be old. */
-    public static void takeOver(Store store, Takeover takeover) {
+    public static void takeOver(Store store, Leave leave) {
         FILLED.delete(store);
-        Succession.allow(store, takeover);
+        Succession.allow(store, leave);
     }
 
     /** Whether the store knows of a start of this validator that may have voted, on this disk or an earlier one. */
@@ -148,8 +148,11 @@ public final class Recovery {
 
     /** Takes a peer's word of its own boot, and says whether every later vote will know of it. */
     boolean registers(int sender, Boot boot) {
+        if (boot.validator() != sender || sender == self.validator()) {
+            return false;
+        }
         boots.learn(List.of(boot));
-        return boot.validator() == sender && self.boots().of(sender) >= boot.number();
+        return self.boots().of(sender) >= boot.number();
     }
 
     public boolean refilling() {
@@ -228,7 +231,7 @@ public final class Recovery {
         if (!runsIt || ask.boot().isEmpty()) {
             whereabouts.tell(asker, at);
         }
-        if ((!runsIt && ask.boot().isPresent()) || !(isOwn || answersPeers())) {
+        if ((!runsIt && ask.boot().isPresent()) || !(isOwn ? answersSuccessor(ask) : answersPeers())) {
             return;
         }
         answering.set(slot);
@@ -289,14 +292,18 @@ public final class Recovery {
         if (succession.mayMove() && hasEnoughWhole()) {
             succession.move();
         }
-        if (runsHere() && isEnough()) {
+        if (runsHere() && !succession.mayMove() && isEnough()) {
             register();
         }
     }
 
     /** One that can get its old machine's memory does not answer without it. */
     private boolean answersPeers() {
-        return runsHere() && !succession.lacksFormersMemory();
+        return runsHere() && !succession.mayMove() && !succession.lacksFormersMemory();
+    }
+
+    private boolean answersSuccessor(Ask ask) {
+        return !succession.lacksFormersMemory() && (ask.boot().isEmpty() || succession.bequeath());
     }
 
     private boolean runsHere() {

@@ -8,73 +8,65 @@ import gavel.protocol.Move;
 import java.util.List;
 import java.util.Optional;
 
-/** This machine's leave to take a process over. It is good for one move, so a machine that has lost its place never takes it back unasked. */
+/** This machine's {@link Leave} to take a process over, and how far it has got. It is good for one move, so a machine that has lost its place never takes it back unasked. */
 final class Succession {
-    private static final Table<Takeover> LEAVE = new Table<>("takeover", Takeover.class);
-
-    /** Present once the leave is used. */
-    private static final Table<Address> FORMER = new Table<>("former-machine", Address.class);
+    private static final Table<Leave> LEAVE = new Table<>("leave", Leave.class);
 
     /** Present once this disk has a running machine's promises. Each start still asks that machine, until it has the batches too. */
     private static final Table<Boolean> INHERITED = new Table<>("inherited", Boolean.class);
 
+    /** The move whose machine has been given this one's memory. */
+    private static final Table<Move> HEIR = new Table<>("heir", Move.class);
+
     private final Self self;
     private final Whereabouts whereabouts;
-    private Optional<Takeover> leave;
-    private Optional<Address> former;
+    private Optional<Leave> leave;
+    private Optional<Move> heir;
     private boolean inherited;
 
     Succession(Self self, Whereabouts whereabouts) {
         this.self = self;
         this.whereabouts = whereabouts;
         this.leave = LEAVE.get(self.store());
-        this.former = FORMER.get(self.store());
+        this.heir = HEIR.get(self.store());
         this.inherited = INHERITED.get(self.store()).isPresent();
     }
 
-    static void allow(Store store, Takeover takeover) {
-        LEAVE.put(store, takeover);
-        FORMER.delete(store);
+    static void allow(Store store, Leave leave) {
+        LEAVE.put(store, leave);
         INHERITED.delete(store);
+        HEIR.delete(store);
     }
 
-    /** From the leave until the disk has every unsettled batch that it owes. */
+    /** From the leave until the disk has every unsettled batch that it owes, or another machine has the process. */
     boolean isUnderWay() {
-        return leave.isPresent();
+        return leave.isPresent() && (mayMove() || whereabouts.isHere());
     }
 
     boolean mayMove() {
-        return isUnderWay() && former.isEmpty();
+        return leave.filter(it -> latest().filter(it::isVoidedBy).isEmpty()).isPresent();
     }
 
     /** The machine that it takes over from. */
     Optional<Address> former() {
-        return leave.map(_ -> former.orElseGet(() -> whereabouts.of(self.peer())))
+        return leave.filter(_ -> isUnderWay())
+                .map(Leave::from)
                 .filter(address -> !address.equals(self.host().address()));
     }
 
     boolean waitsForFormer() {
-        return leave.equals(Optional.of(Takeover.RUNNING)) && former().isPresent();
+        return former().isPresent() && leave.orElseThrow().takeover() == Takeover.RUNNING;
     }
 
+    /** Its own move voids the leave. It makes one even at the old machine's address, so that no second leave outlasts this one. */
     void move() {
-        Address from = whereabouts.of(self.peer());
-        if (!whereabouts.isHere()) {
-            int count = whereabouts
-                    .moves()
-                    .of(self.validator(), self.shard())
-                    .map(Move::count)
-                    .orElse(0);
-            whereabouts.learn(List.of(Move.sign(
-                    whereabouts.moves().cluster(),
-                    self.validator(),
-                    self.shard(),
-                    count + 1,
-                    self.host().address(),
-                    self.identity())));
-        }
-        former = Optional.of(from);
-        FORMER.put(self.store(), from);
+        whereabouts.learn(List.of(Move.sign(
+                whereabouts.moves().cluster(),
+                self.validator(),
+                self.shard(),
+                leave.orElseThrow().count() + 1,
+                self.host().address(),
+                self.identity())));
     }
 
     boolean lacksFormersMemory() {
@@ -88,10 +80,21 @@ final class Succession {
         }
     }
 
-    void end() {
-        if (isUnderWay()) {
-            leave = Optional.empty();
-            LEAVE.delete(self.store());
+    /** Whether the machine that now runs the process may have this one's memory. Only one ever does, since a second would lack what the first has promised since. */
+    boolean bequeath() {
+        if (heir.isEmpty()) {
+            heir = latest();
+            heir.ifPresent(move -> HEIR.put(self.store(), move));
         }
+        return heir.equals(latest());
+    }
+
+    void end() {
+        leave = Optional.empty();
+        LEAVE.delete(self.store());
+    }
+
+    private Optional<Move> latest() {
+        return whereabouts.moves().of(self.validator(), self.shard());
     }
 }

@@ -118,7 +118,7 @@ class RecoveryTest {
 
     @Test
     void aSpareMovesOnTwelveWholeDisksAndNeedsOneMoreAnswer() {
-        Recovery.takeOver(host, Takeover.GONE);
+        Recovery.takeOver(host, new Leave(Takeover.GONE, bootOfASpare().address(), 1));
         host.runMs(100);
         Whereabouts whereabouts = new Whereabouts(self, self.cluster());
         recovery = new Recovery(self, whereabouts, (_, _) -> NOTHING, heard::add);

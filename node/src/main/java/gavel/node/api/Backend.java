@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.core.host.Self;
 import gavel.core.Validator;
 import gavel.core.host.Archived;
 import gavel.node.host.Niceness;
@@ -141,7 +142,7 @@ final class Backend implements AutoCloseable {
     boolean isRecovering() {
         // A log that was handed over is final, so no peer could add to it, and one process can serve its past alone.
         recovered |= validator.self().active() || ledger().successor().isPresent();
-        return !recovered;
+        return !recovered || isSuperseded();
     }
 
     /** For the core's thread alone. */
@@ -237,8 +238,14 @@ final class Backend implements AutoCloseable {
         pools.forEach(ExecutorService::close);
     }
 
+    /** Its ledger and entries are frozen. For any thread. */
+    private boolean isSuperseded() {
+        Self self = validator.self();
+        return !validator.moves().address(self.validator(), self.shard()).equals(self.host().address());
+    }
+
     private void onReader(FairQueue readers, Request request, Runnable step) {
-        if (recovered) {
+        if (recovered && !isSuperseded()) {
             request.on(readers, step);
         } else {
             onCore(request, () -> request.on(readers, step));

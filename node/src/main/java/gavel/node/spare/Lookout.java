@@ -1,5 +1,7 @@
 package gavel.node.spare;
 
+import gavel.core.recovery.Takeover;
+import gavel.core.recovery.Leave;
 import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.host.ProcessHost;
@@ -51,6 +53,11 @@ final class Lookout implements Vigil.Eyes, AutoCloseable {
     @Override
     public Optional<Health> health(Peer peer) {
         return answer(peer).map(Answer::health);
+    }
+
+    @Override
+    public Leave leave(Peer peer) {
+        return Leave.of(Takeover.GONE, moves, peer);
     }
 
     @Override

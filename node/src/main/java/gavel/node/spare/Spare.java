@@ -2,7 +2,6 @@ package gavel.node.spare;
 
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
-import gavel.core.recovery.Takeover;
 import gavel.crypto.group.Group;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
@@ -98,8 +97,8 @@ public final class Spare implements Warming, AutoCloseable {
         }
         SpareConfig.Post post = config.post().orElseThrow();
         NodeConfig own = config.in(post.shard());
-        if (post.takeover().isPresent()) {
-            Node.takeOver(own, post.takeover().get());
+        if (post.leave().isPresent()) {
+            Node.takeOver(own, post.leave().get());
             config.post(post.shard(), Optional.empty());
         }
         return new Relief(own, headStart);
@@ -147,7 +146,7 @@ public final class Spare implements Warming, AutoCloseable {
                 whereOwnIsSilent();
             }
             vigil.ifPresent(it -> it.look(System.nanoTime(), closesWithin(Monitor.NEAR_A_CLOSE))
-                    .ifPresent(shard -> config.post(shard, Optional.of(Takeover.GONE))));
+                    .ifPresent(fenced -> config.post(fenced.shard(), Optional.of(fenced.leave()))));
         }
         Chain chain = follower.stop();
         LOG.warn(

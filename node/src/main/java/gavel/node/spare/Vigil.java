@@ -1,5 +1,6 @@
 package gavel.node.spare;
 
+import gavel.core.recovery.Leave;
 import gavel.core.host.Peer;
 import gavel.node.watch.Health;
 import gavel.protocol.Cluster;
@@ -10,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -38,6 +38,9 @@ final class Vigil {
 
         Roster.Endpoint endpoint(Peer peer);
 
+        /** For the machine that runs the process now, should it be gone. */
+        Leave leave(Peer peer);
+
         /** Asks that process's shard for one of its two vacancies, and waits a moment for the answers. */
         boolean claim(Peer own);
 
@@ -45,7 +48,9 @@ final class Vigil {
         int shards();
     }
 
-    private record Fencing(Peer peer, Roster.Endpoint endpoint, long sinceNs, CompletableFuture<?> confirmed) {}
+    record Fenced(int shard, Leave leave) {}
+
+    private record Fencing(Peer peer, Roster.Endpoint endpoint, Leave leave, long sinceNs, CompletableFuture<?> confirmed) {}
 
     private final Cluster cluster;
     private final int validator;
@@ -68,7 +73,7 @@ final class Vigil {
     }
 
     /** Call it a few times a second. Returns the shard to take now, if any. */
-    OptionalInt look(long nowNs, boolean nearAClose) {
+    Optional<Fenced> look(long nowNs, boolean nearAClose) {
         Duration grace = nearAClose || fencing != null ? Duration.ZERO : AT_LEISURE;
         List<Integer> due = IntStream.range(0, eyes.shards())
                 .filter(shard -> isDue(shard, nowNs, grace))
@@ -81,7 +86,7 @@ final class Vigil {
                             !failedNs.containsKey(shard) || nowNs - failedNs.get(shard) >= FENCE_AGAIN.toNanos())
                     .findFirst()
                     .ifPresent(shard -> beginFencing(shard, nowNs));
-            return OptionalInt.empty();
+            return Optional.empty();
         }
         int shard = begun.peer().shard();
         String host = begun.endpoint().host();
@@ -105,12 +110,12 @@ final class Vigil {
         } else if (due.contains(shard)) {
             if (eyes.claim(begun.peer())) {
                 LOG.warn("{} is fenced", host);
-                return OptionalInt.of(shard);
+                return Optional.of(new Fenced(shard, begun.leave()));
             }
             LOG.info("shard {} has no vacancy for this spare", shard);
             shortSinceNs.put(shard, nowNs + Shortage.TURN.toNanos() / 2);
         }
-        return OptionalInt.empty();
+        return Optional.empty();
     }
 
     /** Those of a shard's processes that answer. */
@@ -123,9 +128,11 @@ final class Vigil {
 
     private void beginFencing(int shard, long nowNs) {
         Peer own = new Peer(validator, shard);
+        // In this order, a move between the two makes the leave void and not wrong.
+        Leave leave = eyes.leave(own);
         Roster.Endpoint endpoint = eyes.endpoint(own);
         LOG.warn("shard {} has no quorum and its process on {} is silent: fencing it", shard, endpoint.host());
-        fencing = new Fencing(own, endpoint, nowNs, fence.apply(endpoint.host(), shard));
+        fencing = new Fencing(own, endpoint, leave, nowNs, fence.apply(endpoint.host(), shard));
     }
 
     private boolean isDue(int shard, long nowNs, Duration grace) {

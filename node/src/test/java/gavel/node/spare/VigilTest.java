@@ -2,6 +2,9 @@ package gavel.node.spare;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Address;
+import gavel.core.recovery.Takeover;
+import gavel.core.recovery.Leave;
 import gavel.core.host.Peer;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
@@ -238,6 +241,11 @@ class VigilTest implements Vigil.Eyes {
     @Override
     public int shards() {
         return CLUSTER.shards();
+    }
+
+    @Override
+    public Leave leave(Peer peer) {
+        return new Leave(Takeover.GONE, Address.LISTED, 0);
     }
 
     @Override

@@ -1,0 +1,81 @@
+package gavel.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.ManualHost;
+import gavel.core.TestCluster;
+import gavel.core.host.Self;
+import gavel.core.message.Boot;
+import gavel.core.message.HoldingsMessage.AskHeld;
+import gavel.core.message.LogMemory;
+import gavel.core.message.Memory;
+import gavel.core.message.RecoveryMessage.Ask;
+import gavel.core.message.RecoveryMessage.Tell;
+import gavel.protocol.Address;
+import gavel.protocol.Move;
+import gavel.protocol.Roster;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Validator 1 of 21 has a second process. The test plays that one, and the other validators. */
+class TwoProcessesTest {
+    private static final TestCluster ALL = TestCluster.of(21, 14, 1);
+    private static final Memory NOTHING = new Memory(LogMemory.EMPTY, Optional.empty());
+
+    private final ManualHost host = new ManualHost();
+    private final Self self = ALL.self(1, host);
+    private final Whereabouts whereabouts = new Whereabouts(self, self.cluster());
+
+    /** The second began on an empty disk at the same address while the first was paused, so there is no move. */
+    @Test
+    void aLiarCannotGiveAnOldProcessItsSuccessorsNumber() {
+        Recovery.genesis(host);
+        host.runMs(0);
+        Recovery recovery = start();
+        answer(recovery);
+        answer(recovery);
+        assertThat(self.vote(Digest.ZERO).boots().of(1)).isEqualTo(1);
+
+        Boot successors = Boot.sign(self.cluster(), 0, 1, 2, new Boot.Start(7, Optional.empty()), self.identity());
+        new HeldInquiry(self, recovery).onQuestion(21, new AskHeld(successors, Digest.ZERO, List.of()));
+
+        assertThat(self.vote(Digest.ZERO).boots().of(1)).isLessThan(2);
+    }
+
+    /** Two spares fenced one machine. The other was quicker, and nobody has said that it is gone. */
+    @Test
+    void aLeaveDoesNotDisplaceAMachineThatTookOverAfterIt() {
+        whereabouts.learn(List.of(move(1, "fenced")));
+        Recovery.takeOver(host, Leave.of(Takeover.GONE, whereabouts.moves(), self.peer()));
+        host.runMs(0);
+        Recovery recovery = start();
+        Move quicker = move(2, "quicker");
+        whereabouts.learn(List.of(quicker));
+        answer(recovery);
+
+        assertThat(whereabouts.of(self.peer())).isEqualTo(quicker.address());
+    }
+
+    private Move move(int count, String machine) {
+        return Move.sign(self.cluster(), 1, 0, count, Address.of(new Roster.Endpoint(machine, 1, 2)), self.identity());
+    }
+
+    private Recovery start() {
+        Recovery recovery = new Recovery(self, whereabouts, (_, _) -> NOTHING, _ -> self.activate());
+        recovery.start();
+        return recovery;
+    }
+
+    private void answer(Recovery recovery) {
+        host.runMs(0);
+        Ask ask = host.take(Ask.class).getLast();
+        for (int peer = 2; peer <= 14; peer++) {
+            recovery.onMessage(
+                    peer,
+                    Address.LISTED,
+                    new Tell(ask.nonce(), false, List.of(), ask.boot().map(_ -> NOTHING)));
+        }
+    }
+}
