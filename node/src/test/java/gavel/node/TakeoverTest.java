@@ -3,11 +3,11 @@ package gavel.node;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.Address;
-import gavel.core.recovery.Leave;
 import gavel.client.Client;
 import gavel.client.Network;
+import gavel.core.recovery.Leave;
 import gavel.core.recovery.Takeover;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

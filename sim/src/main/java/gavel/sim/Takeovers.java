@@ -2,14 +2,14 @@ package gavel.sim;
 
 import static gavel.sim.world.Agenda.MS;
 
-import gavel.protocol.Moves;
-import gavel.core.recovery.Leave;
 import gavel.core.Validator;
 import gavel.core.message.Message;
+import gavel.core.recovery.Leave;
 import gavel.core.recovery.Recovery;
 import gavel.core.recovery.Takeover;
 import gavel.protocol.Address;
 import gavel.protocol.Move;
+import gavel.protocol.Moves;
 import gavel.protocol.Roster;
 import gavel.sim.cast.Keys;
 import gavel.sim.cast.Size;
@@ -202,7 +202,8 @@ final class Takeovers {
         // An administrator asks the machines that are up, and so may miss a move that is under way.
         Moves known = new Moves(keys.cluster());
         fleet.inShard(spare.peer().shard())
-                .forEach(machine -> machine.validator().ifPresent(it -> known.learn(it.moves().all())));
+                .forEach(machine -> machine.validator()
+                        .ifPresent(it -> known.learn(it.moves().all())));
         spare.crash();
         Recovery.takeOver(spare.disk(), Leave.of(takeover, known, spare.peer()));
         fleet.allowed(spare);

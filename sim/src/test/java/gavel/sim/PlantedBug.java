@@ -267,10 +267,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("core.recovery.Recovery", "boot.number() == own.number()", "false"),
             bug("a superseded machine that takes its place back", ONE_PROCESS_COUNTS + ": .* votes again")
                     .on("; takeovers")
-                    .in(
-                            "core.recovery.Recovery",
-                            "if (succession.mayMove() && hasEnoughWhole()) {",
-                            """
+                    .in("core.recovery.Recovery", "if (succession.mayMove() && hasEnoughWhole()) {", """
                             if (!whereabouts.isHere() && !succession.mayMove() && hasEnoughWhole()) {
                                 whereabouts.learn(List.of(gavel.protocol.Move.sign(self.cluster(), self.validator(), self.shard(),
                                         Leave.of(Takeover.GONE, whereabouts.moves(), self.peer()).count() + 1, self.host().address(), self.identity())));

@@ -4,9 +4,9 @@ import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
-import gavel.core.recovery.Leave;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
+import gavel.core.recovery.Leave;
 import gavel.core.recovery.Recovery;
 import gavel.core.recovery.Takeover;
 import gavel.protocol.Edition;

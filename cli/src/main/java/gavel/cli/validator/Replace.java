@@ -1,10 +1,9 @@
 package gavel.cli.validator;
 
-import gavel.protocol.Moves;
-import gavel.core.recovery.Leave;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.core.host.Peer;
+import gavel.core.recovery.Leave;
 import gavel.core.recovery.Takeover;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
@@ -12,6 +11,7 @@ import gavel.node.SpareConfig;
 import gavel.node.keys.KeyFolder;
 import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;
+import gavel.protocol.Moves;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
 import java.util.Map;
@@ -58,8 +58,7 @@ final class Replace extends Action {
                                     .formatted(address));
         }
         Leave leave = Leave.of(gone ? Takeover.GONE : Takeover.RUNNING, moves, peer);
-        free.ifPresentOrElse(
-                spare -> spare.post(peer.shard(), Optional.of(leave)), () -> Node.takeOver(own, leave));
+        free.ifPresentOrElse(spare -> spare.post(peer.shard(), Optional.of(leave)), () -> Node.takeOver(own, leave));
         print(
                 Map.of("shard", peer.shard(), "replaces", address),
                 out -> out.printf(

@@ -1,8 +1,8 @@
 package gavel.node.api;
 
-import gavel.core.host.Self;
 import gavel.core.Validator;
 import gavel.core.host.Archived;
+import gavel.core.host.Self;
 import gavel.node.host.Niceness;
 import gavel.node.port.FairQueue;
 import gavel.node.port.HttpsServer;
@@ -241,7 +241,10 @@ final class Backend implements AutoCloseable {
     /** Its ledger and entries are frozen. For any thread. */
     private boolean isSuperseded() {
         Self self = validator.self();
-        return !validator.moves().address(self.validator(), self.shard()).equals(self.host().address());
+        return !validator
+                .moves()
+                .address(self.validator(), self.shard())
+                .equals(self.host().address());
     }
 
     private void onReader(FairQueue readers, Request request, Runnable step) {

@@ -1,8 +1,8 @@
 package gavel.node.spare;
 
-import gavel.core.recovery.Takeover;
-import gavel.core.recovery.Leave;
 import gavel.core.host.Peer;
+import gavel.core.recovery.Leave;
+import gavel.core.recovery.Takeover;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.host.ProcessHost;
 import gavel.node.watch.Health;

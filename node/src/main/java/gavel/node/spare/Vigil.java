@@ -1,7 +1,7 @@
 package gavel.node.spare;
 
-import gavel.core.recovery.Leave;
 import gavel.core.host.Peer;
+import gavel.core.recovery.Leave;
 import gavel.node.watch.Health;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
@@ -50,7 +50,8 @@ final class Vigil {
 
     record Fenced(int shard, Leave leave) {}
 
-    private record Fencing(Peer peer, Roster.Endpoint endpoint, Leave leave, long sinceNs, CompletableFuture<?> confirmed) {}
+    private record Fencing(
+            Peer peer, Roster.Endpoint endpoint, Leave leave, long sinceNs, CompletableFuture<?> confirmed) {}
 
     private final Cluster cluster;
     private final int validator;

@@ -2,16 +2,16 @@ package gavel.node.spare;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.Address;
-import gavel.core.recovery.Takeover;
-import gavel.core.recovery.Leave;
 import gavel.core.host.Peer;
+import gavel.core.recovery.Leave;
+import gavel.core.recovery.Takeover;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.watch.Capacity;
 import gavel.node.watch.Health;
 import gavel.node.watch.Vacancies;
 import gavel.node.watch.Warmth;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;

@@ -58,9 +58,7 @@ final class ReadWatch {
         if (ledger.ended(auction).isEmpty()
                 && ledger.auction(auction).isPresent()
                 && validator.holdsAllVotedFor(auction)) {
-            validator.heldBatches(auction, 0).stream()
-                    .flatMap(held -> store.batch(held.id()).stream())
-                    .forEach(batch -> batches.add(batch.entries()));
+            validator.heldBatches(auction, 0).forEach(batch -> batches.add(batch.entries()));
         } else if (ledger.ended(auction)
                 .filter(end -> end.stage() == Stage.CANCELLED || Refill.isWhole(machine.disk(), auction))
                 .isPresent()) {
