@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a connection: the TLS handshake, which says which validator the other end is, and then a hello each way,
+ * The start of a connection: the TLS handshake, which says which validator the other end is, and then a hello each way, the dialler's first,
  * which says which of its processes, on which machine, and what protocol it speaks. If they agree, a {@link Connection} takes over.
  */
 public final class Greeting extends ByteToMessageDecoder {
@@ -68,15 +68,8 @@ public final class Greeting extends ByteToMessageDecoder {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            Hello hello = new Hello(
-                    site.protocol(),
-                    site.purpose(),
-                    site.self().shard(),
-                    isBulkAttempt(),
-                    site.protocol(),
-                    Wire.encode(site.address()));
-            var _ = context.writeAndFlush(Unpooled.wrappedBuffer(Wire.encode(hello)));
+        if (attempt != null && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            sayHello(context);
         }
         super.userEventTriggered(context, event);
     }
@@ -85,10 +78,15 @@ public final class Greeting extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws IOException {
         if (failed) {
             in.skipBytes(in.readableBytes());
-        } else if (!ended && hasHello(in)) {
+        } else if (!ended && hasHello(context, in)) {
             Hello hello = Wire.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(helloBytes(in))));
             Peer peer = new Peer(validator(context), hello.shard());
             Address address = Wire.decode(Address.class, hello.address());
+            // Its dialler would take an answer for success, and dial again with no pause. Other faults it sees for
+            // itself.
+            if (sockets.knowsShard(peer.shard()) || !hello.purpose().equals(site.purpose())) {
+                answer(context);
+            }
             check(hello, peer, address);
             ended = true;
             Link link = attempt != null ? attempt.link() : sockets.link(new Link.Route(peer, address, hello.bulk()));
@@ -111,6 +109,23 @@ public final class Greeting extends ByteToMessageDecoder {
         fail(context, SocketErrors.describe(error));
         // After the hello too, while the connection is on its way to its link.
         var _ = context.close();
+    }
+
+    private void answer(ChannelHandlerContext context) {
+        if (attempt == null) {
+            sayHello(context);
+        }
+    }
+
+    private void sayHello(ChannelHandlerContext context) {
+        Hello hello = new Hello(
+                site.protocol(),
+                site.purpose(),
+                site.self().shard(),
+                isBulkAttempt(),
+                site.protocol(),
+                Wire.encode(site.address()));
+        var _ = context.writeAndFlush(Unpooled.wrappedBuffer(Wire.encode(hello)));
     }
 
     private boolean isBulkAttempt() {
@@ -138,12 +153,13 @@ public final class Greeting extends ByteToMessageDecoder {
                 .orElseThrow();
     }
 
-    private boolean hasHello(ByteBuf in) throws ProtocolException {
+    private boolean hasHello(ChannelHandlerContext context, ByteBuf in) throws ProtocolException {
         if (in.readableBytes() < Integer.BYTES) {
             return false;
         }
         int offered = in.getInt(in.readerIndex());
         if (offered != site.protocol()) {
+            answer(context);
             throw new ProtocolException("it speaks protocol %d, and this release speaks protocol %d: upgrade %s"
                     .formatted(
                             offered, site.protocol(), offered < site.protocol() ? "that validator" : "this validator"));

@@ -154,6 +154,29 @@ class NetworkTest {
     }
 
     @Test
+    void aShardThatNoOrderHasAddedYetFailsToDialUntilItIsAdded() throws Exception {
+        Roster all = roster.roster();
+        List<Roster.Member> first = all.members().stream()
+                .map(it -> new Roster.Member(
+                        it.name(), it.identity(), it.tlsPin(), it.endpoints().subList(0, 1)))
+                .toList();
+        Roster before = new Roster(all.name(), all.epoch(), all.threshold(), 1, all.exchange(), first);
+        Network<Note> old =
+                start(new Site(before, ONE, roster.site(ONE).tls(), Digest.ZERO, Optional.empty()), Runnable::run);
+        Network<Note> added =
+                start(new Site(all, THREE, roster.site(THREE).tls(), Digest.ZERO, Optional.empty()), Runnable::run);
+
+        await(
+                "refusal",
+                () -> send(added, ONE, note(1, 1)) && !problem(added, ONE).isEmpty());
+        // A dial that counted as a success would be repeated with no pause.
+        assertThat(renewed).isEmpty();
+
+        old.place(all);
+        await("it is heard", () -> send(added, ONE, note(2, 1)) && hasHeard(2));
+    }
+
+    @Test
     void namesTheProtocolOfAnEarlierRelease() throws Exception {
         Network<Note> present = start(roster.site(ONE), Runnable::run);
         start(roster.site(TWO).speaking(6), Runnable::run);
