@@ -27,19 +27,32 @@ The first three each made a slow cluster's load grow with its slowness.
 
 Separate machines, one run each, on different machines and with other changes in between. So no remedy's gain is known alone.
 
-| cold commands, without the 50 accounts that start processes | fb01c08a | 3bb8cc3c |
-| --- | --- | --- |
-| calm: missed; 99%; requests; connections | 188; 4.1 s; 6.1; 2.0 | 4; 1.5 s; 3.6; 1.25 |
-| 7 silent: the same | 1,210; 21 s; 5.9; 2.1 | 203; 6.4 s; 3.6; 1.4 |
+| cold commands, without the 50 accounts that start processes | fb01c08a | 3bb8cc3c | with datagrams, and laggards that shed |
+| --- | --- | --- | --- |
+| calm: missed; 99%; requests; connections | 188; 4.1 s; 6.1; 2.0 | 4; 1.5 s; 3.6; 1.25 | 0; 0.86 s; 3.3; 1.16 |
+| 7 silent: the same | 1,210; 21 s; 5.9; 2.1 | 203; 6.4 s; 3.6; 1.4 | 10; 1.2 s; 3.3; 1.23 |
+| real processes missed, of about 350: calm; 7 silent | 33; 29 | 20; 30 | 14; 21 |
 
-The second day with 7 silent had three starved survivors where the first had one, and missed 15,474 bids in all where the first missed 2,729.
+The second day with 7 silent had three starved survivors where the first had one, and missed 15,474 bids in all where the first missed 2,729. The third missed 31, all of them cold.
 
 In `RehearsalTest.alsoWithColdCommands`, on four starved cores, the first three remedies together took the second step from about 2 s to about 0.1 s. The test passes on 32 cores, and still fails on those four.
 On a busy shared machine, 7 validators with 2 silent showed no gain from the next four remedies: 13 of 6,087 commands missed before, and 15 after. Their rolls never took a second, so that day did not have the fault.
 
-**The targets were missed:** none missed, and 99% within 1 s. A calm command needs nine round trips of 20 ms at the least: two for the handshake, two for each roll and three for the receipt.
-It takes 550 ms, of which about 150 are waits for the next call, about 140 are calls and votes that wait for a tick, and about 60 are the receipt's own ticks. Those shares are by count, and were not timed.
-Calls could be sooner only by being more, and each costs every signer. Real processes miss for another reason: a JVM that starts at low priority on a full load host needs most of the 2 s.
+The targets were none missed, and 99% within 1 s. They were met on the calm day, **and missed with 7 silent and by real processes.** A calm command needs nine round trips of 20 ms at the least: two for the handshake, two for each roll and three for the receipt.
+It takes 480 ms, of which about 150 are waits for the next call, and about 140 are calls and votes that wait for a tick. Those shares are by count, and were not timed.
+Calls could be sooner only by being more, and each costs every signer.
+
+## Real processes
+
+They are now nearly all that misses. `bid place` takes 1.2 to 1.4 s of processor time, and the rehearsal runs it at low priority on a load host that is two thirds busy. Its median there is 1.6 s, and its slowest take 5.
+On idle cores it takes 1.2 to 1.4 s. A trader's own machine would be nearer to that, and no day has given these accounts one.
+
+| tried, in turn on four shared cores | processor time, s |
+| --- | --- |
+| picocli's classes copied into a later format, so that the ahead-of-time cache takes them. It was committed and reverted, since it rewrites a library for so little | 1.38 to 1.28, in five pairs |
+| beside that: reflection without method handles; no customising of them; later compilation | 1.35; 1.50; 1.38, against 1.38, in six runs each |
+
+About 550 lambda forms are still made at each start, most of them by the codecs. Codecs that a short command could run without method handles are the next thing to try.
 
 ## A starved validator that every quorum needs
 
