@@ -58,13 +58,13 @@ Counted with `benchmarks/PinGain.java` on `workload --scale 10`, for 41 shards o
 | seed 1, each account times a lognormal of spread 0.2, three draws | 1.252; 1.148; 1.187 | 1.075; 1.031; 1.022 |
 | the same with spread 0.5 | 1.128; 1.166; 1.254 | 1.052; 1.091; 1.089 |
 
-So the busiest shard has 12 to 15% fewer bids, and 6 to 13% if volumes swing widely. The guess had been 4,000 pins, the busiest accounts dealt out in turn. Moving only from the busiest shard to the idlest needs 57.
+So the busiest shard has 10 to 15% fewer bids, and 6 to 13% if volumes swing widely. The guess had been 4,000 pins, the busiest accounts dealt out in turn. Moving only from the busiest shard to the idlest needs 57.
 The floor is 1.0, and the busiest account has a fifth of a shard, so none needs splitting. No day has been timed with pins.
 
 ## What it costs
 
 A cluster that never gives the order stores and sends the same bytes. A ledger keeps one more map entry for each auction, and a `Trader` looks for one file when it starts.
-`exchange ready`, `allow` and `cancel` make one more small read.
+`exchange ready`, `allow`, `cancel` and `postpone` make one more small read.
 
 After an order, a client's first read takes one more request for the placement, and one more roll if its account has moved. A folder keeps the answer.
 If its shard is gone and switched off, that first roll has to time out, which takes up to 9 s once.

@@ -48,7 +48,7 @@ public final class Placements {
         return Futures.then(asked.agreed(), said -> named(said.placement()));
     }
 
-    /** @param id from a quorum, or from enough validators to include an honest one */
+    /** By an id from a quorum, or from enough validators to include an honest one. */
     public CompletableFuture<Cluster> named(Optional<Digest> id) {
         return network.placed(id).map(CompletableFuture::completedFuture).orElseGet(() -> fetch(id.orElseThrow()));
     }

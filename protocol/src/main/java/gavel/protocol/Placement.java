@@ -25,6 +25,8 @@ public record Placement(int number, int shards, int auctions, List<Added> added,
     private static final Comparator<Pin> BY_DRAW = Comparator.comparingLong(Pin::draw);
 
     /**
+     * One shard's machines.
+     *
      * @param since the number of the placement that added it. A shard that was taken away and added again starts with no past
      * @param endpoints validator 1's first
      */
@@ -127,7 +129,7 @@ public record Placement(int number, int shards, int auctions, List<Added> added,
         return added(shard).map(Added::since).orElse(0);
     }
 
-    /** @param first the first shard that names hash to */
+    /** Names hash to the shards from {@code first} on. */
     int shardOf(String account, int first) {
         long draw = draw(account);
         int pin = find(draw);

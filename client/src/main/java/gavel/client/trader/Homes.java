@@ -48,7 +48,7 @@ final class Homes {
         });
     }
 
-    /** It asks a validator only the first time that the folder meets a placement. */
+    /** For a listing that has been heard of, or has entries here. It asks a validator only the first time that the folder meets a placement. */
     int in(Digest auction) {
         Integer shard = known.get(auction);
         if (shard != null) {
@@ -56,13 +56,13 @@ final class Homes {
         }
         Optional<AuctionInfo> info = catalogue.heard(auction);
         Path file = folder.auctions().resolve(auction.toString()).resolve("shard");
-        Optional<Integer> found = info.filter(it -> it.placement().isEmpty())
+        // The file comes before any entry, so the entries of a listing that has none are under the roster's placement.
+        int found = info.filter(it -> it.placement().isEmpty())
                 .map(_ -> first)
                 .or(() -> read(file, Integer.class))
-                .or(() -> info.map(it -> ask(it, file)));
-        found.ifPresent(it -> known.put(auction, it));
-        // The file comes before any entry, so the entries of a listing that has none are under the roster's placement.
-        return found.orElse(first);
+                .or(() -> info.map(it -> ask(it, file))).orElse(first);
+        known.put(auction, found);
+        return found;
     }
 
     void keepLatest() {

@@ -34,7 +34,7 @@ public final class Incarnation {
         }
     }
 
-    /** @throws Ended if a later placement has added its shard */
+    /** Throws {@link Ended} if a later placement has added its shard. */
     public void requireCurrent(Cluster known) {
         if (known.addressesSince(shard) > since) {
             throw new Ended(

@@ -22,7 +22,6 @@ final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final Duration PERIOD = Duration.ofMillis(250);
 
-    private final Cluster cluster;
     private final int validator;
     private final Lookout lookout;
     private final FollowedLog log;
@@ -31,7 +30,6 @@ final class Follower {
     private volatile boolean stopped;
 
     Follower(Cluster cluster, int validator, Lookout lookout, Store store) {
-        this.cluster = cluster;
         this.validator = validator;
         this.lookout = lookout;
         this.log = new FollowedLog(cluster, store);

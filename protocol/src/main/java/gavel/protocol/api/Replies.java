@@ -53,7 +53,7 @@ public final class Replies {
     /** The auctions in which a process has a part that it has not archived: how many, and the first few by name. */
     public record Unarchived(int count, List<String> names) {}
 
-    /** @param placement the id of the one by which these are the shard's accounts, unless that is the roster's */
+    /** A page of a shard's accounts, with the id of the placement that makes them so, unless that is the roster's. */
     public record Balances(@Added Optional<Digest> placement, List<Balance> balances, Optional<Integer> next) {}
 
     /** Where a page of the revealed set is: the query parameters that ask for it. */

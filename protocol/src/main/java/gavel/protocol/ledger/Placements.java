@@ -16,7 +16,7 @@ public final class Placements {
     /** The pins and addresses of all of them together, since the ledger keeps them for good. */
     public static final int MAX_ROWS = 500_000;
 
-    /** @param height that of the block which ordered it */
+    /** One with the height of the block that ordered it. */
     public record Placed(long height, Placement placement) {}
 
     private final Accounts accounts;

@@ -42,7 +42,7 @@ public record ProvedWins(List<Win> wins, Leaf leaf, MerkleTree.Path path, Certif
         return STATEMENT.hash(auction, root);
     }
 
-    /** @param cluster under the auction's placement */
+    /** The cluster must be under the auction's placement. */
     public boolean verify(Cluster cluster, Digest auction, String account) {
         return statementFor(auction, account)
                 .filter(statement -> Checks.certifies(cluster, cluster.shardOf(account), statement, certificate))
