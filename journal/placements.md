@@ -47,6 +47,9 @@ These were found by reading, before any test ran. All but the last come from a s
 - A move in the former shard would have routed peers away from the new one, which could then never begin. A move in an added shard now signs `since`.
 - A roll covers an auction that has just settled. An account that had moved in would have been shown a signed, empty list of its entries there.
 
+The test found one more, which was older than this work. A shard with no log is offered a snapshot by its own validator's first process, and asked that for a page only once. After that it asked its peers, which had none either.
+So one lost page stranded it for good. A repeated offer from its own validator now renews the question. The simulator had missed that in 60 days, since it takes two settled auctions before the order for a snapshot to be offered.
+
 ## What pins gain
 
 Counted with `benchmarks/PinGain.java` on `workload --scale 10`, for 41 shards of which 40 have accounts. The pins were chosen on seed 1. The figures are the busiest shard's bids, and their ratio to the mean.

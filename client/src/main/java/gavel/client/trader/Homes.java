@@ -60,7 +60,8 @@ final class Homes {
         int found = info.filter(it -> it.placement().isEmpty())
                 .map(_ -> first)
                 .or(() -> read(file, Integer.class))
-                .or(() -> info.map(it -> ask(it, file))).orElse(first);
+                .or(() -> info.map(it -> ask(it, file)))
+                .orElse(first);
         known.put(auction, found);
         return found;
     }

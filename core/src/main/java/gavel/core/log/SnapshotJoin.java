@@ -50,6 +50,14 @@ final class SnapshotJoin {
             return;
         }
         offers.put(from.validator(), offer);
+        if (from.validator() == self.validator()
+                && target != null
+                && target.checkpoint().equals(offer.checkpoint())) {
+            // In a new shard no peer has it, so a page that was lost must come again from its own validator. A liar
+            // would
+            // keep the question to itself.
+            ask(from, target);
+        }
         offers.values().stream()
                 .sorted(Comparator.comparingLong(SnapshotJoin::height).reversed())
                 .skip(isStranded() ? 0 : self.cluster().overlap() - 1L)

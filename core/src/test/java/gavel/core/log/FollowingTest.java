@@ -174,6 +174,25 @@ class FollowingTest {
     }
 
     @Test
+    void aShardWithNoLogAsksAgainForAPageThatOnlyTheFirstShardHas() {
+        market = new Market(TestCluster.of(5, 4, 2));
+        net = new LogNet(market.keys, packet -> packet.to().shard() == 1);
+        order(Market.enrol("alice", 1));
+        for (String day : List.of("one", "two", "three")) {
+            order(market.list(day));
+            for (Command step : List.of(market.close(day, 0), market.close(day, 1), market.settle(day, "alice", 0))) {
+                net.log(1).submit(step);
+                net.runMs(500);
+            }
+        }
+        net.lose = packet -> packet.message() instanceof LogMessage.SnapshotPage;
+        net.runMs(10_000);
+        assertThat(net.node(1, 1).log().ledger().height()).isZero();
+        net.lose = _ -> false;
+        assertThat(net.msUntilHeight(net.log(1).ledger().height())).isLessThan(5_000);
+    }
+
+    @Test
     void anAuditorGetsTheFundsThatAnAuctionWasJudgedAgainst() {
         days(3);
         History history = net.log(2)
