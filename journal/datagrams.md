@@ -71,8 +71,11 @@ A notice was late after 50 ms, or 75 with a standby, whatever the cluster had sa
 | receipts take over 65 ms | as long as that, from 75 to 125 ms | one copy, or pings if there is no time for a copy to meet a dead validator too |
 | receipts take over 400 ms | half as long, up to 400 ms or half of the time that is left | one copy |
 
-A receipt's timer now also allows for the time that its notice took. In a slow cluster no copy goes to a validator that has refused one in the last second. A held bid asks again only 2 s after the close, and a client that hears any validator
+A receipt's timer now also allows for the time that its notice took. In a slow cluster no copy goes to a validator that has refused one in the last second. A held bid asks again only 2 s after the close, and while one is held its client
 dials none from 2 s before the close until 3 s after. The price is paid by a client whose five connections all lead to liars, three in 10,000: its bids of the last 2 s can miss.
+
+The first form of that rule held for any client that had heard a validator, and the second for any that had been told of a long wait. Both failed two outage cases of `ClientPolicyTest`: after an outage the waits are long,
+and a client that is cornered by false refusals must dial. The same test showed that one stalled validator's outlook switched a client's standbys off. That now takes two requests' word, and none from an owner whose standby stood in.
 
 `RushWaits crowded` was meant to show each rule's gain, and cannot. At 22 µs a packet it is calm, and at 30 or 45 it collapses whatever the notices do, since each of its few requests blocks a port for 10 ms or more.
 
@@ -90,6 +93,21 @@ A put took the folder's monitor three times, on four threads. Those that wait to
 2,319, 2,647 µs a row before and 2,336, 2,547, 2,449 after, on a host pinned to three cores of a machine that was itself short of time. The profile is flat: sealing 14%, event loops 17%, files 5%, planning 4%, compiler 22%.
 
 With the heap, the looks and the first row of the notices' table, and others' changes to rolls and commands, the next real day missed 96 bids, none of them due before the last 400 ms.
+
+## On separate machines
+
+Each column is one real day on 21 four-core machines with AVX-512. Others' changes lie between them, and so do the machines: the first two had two or three validators with two cores stolen, and the last had none.
+So the table does not give the datagrams' gain alone. The load hosts' tunnels come closest, since they carry little but bids.
+
+| calm | fb01c08a | the heap, the looks and late notices (3bb8cc3c) | and datagrams (ba36d3ee) |
+| --- | --- | --- | --- |
+| programs' and desks' bids missed | 2,861 | 70 | 0 |
+| programs' median in the last second, ms | about 250 | 224 | 132 |
+| their 99.9th percentile then, ms | | | 271 |
+| the tunnel's cores in the last second: a validator; a load host | 1.08; 0.62 | 0.97; 0.56 | 0.89; 0.48 |
+| CPU a bid, µs | 1,982 | | 1,605 |
+
+With 7 silent, 3bb8cc3c collapsed behind two starved survivors and missed 15,474, after which the slow cluster's rules above were written. ba36d3ee, which lacks them and had no starved survivor, missed no program's or desk's bid, at a median of 230 to 250 ms.
 
 ## Bursts
 

@@ -3,6 +3,7 @@ package gavel.client;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import gavel.client.ManualTransport.Request;
 import gavel.client.policy.Errands;
 import gavel.protocol.api.Answers;
@@ -204,6 +205,24 @@ class StandbyTest extends OnScriptedCluster {
         assertThat(client.dials).isZero();
         client.runMs(1_000);
         assertThat(client.dials).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it takes them for a slow cluster, and dials nobody", withExceptions = AssertionError.class)
+    void aBidOfTheLastTwoSecondsGetsPastFiveLiarsThatTellOfALongWait() {
+        ManualTransport client = new ManualTransport(servers.cluster, 5, 1);
+        client.keeps = _ -> true;
+        client.expectTheClose();
+        client.runMs(ManualTransport.CLOSE_MS - 1_990 - client.nowMs());
+        var _ = client.send(entry(1));
+        for (int told = 0; client.nowMs() < ManualTransport.CLOSE_MS - 60; client.runMs(20)) {
+            for (; told < client.kept.size(); told++) {
+                client.kept.get(told).onOutlook(new Outlook(500, 0));
+                client.kept.get(told).onNotice();
+            }
+        }
+
+        assertThat(client.requests).anyMatch(request -> request.validator() > 5);
     }
 
     @Test
