@@ -105,7 +105,7 @@ So the table does not give the datagrams' gain alone. The load hosts' tunnels co
 | programs' median in the last second, ms | about 250 | 224 | 132 |
 | their 99.9th percentile then, ms | | | 271 |
 | the tunnel's cores in the last second: a validator; a load host | 1.08; 0.62 | 0.97; 0.56 | 0.89; 0.48 |
-| CPU a bid, µs | 1,982 | | 1,605 |
+| CPU a bid, µs | 1,982 | 1,905 | 1,605 |
 
 With 7 silent, 3bb8cc3c collapsed behind two starved survivors and missed 15,474, after which the slow cluster's rules above were written. ba36d3ee, which lacks them and had no starved survivor, missed no program's or desk's bid, at a median of 230 to 250 ms.
 

@@ -3,7 +3,6 @@ package gavel.client;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import gavel.client.ManualTransport.Request;
 import gavel.client.policy.Errands;
 import gavel.protocol.api.Answers;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby, and what a client makes of the outlook in a notice. */
 class StandbyTest extends OnScriptedCluster {

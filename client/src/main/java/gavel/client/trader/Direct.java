@@ -30,7 +30,8 @@ final class Direct {
     /** The first rows of a burst are then on their way while the rest are sealed. So many still fill several cores. */
     private static final int ROWS_IN_A_WRITE = 512;
 
-    private record Given(Command command, int rows, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
+    private record Given(
+            Command command, int rows, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
 
     private record Sent(Given given, Saving saving) {}
 
@@ -61,7 +62,12 @@ final class Direct {
                 || consent.shown().isPresent()) {
             throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
         }
-        Given given = new Given(new Command(auction, request, consent), request instanceof Request.Puts(List<Put> rows) ? rows.size() : ROWS_IN_A_WRITE, caller, patience, new CompletableFuture<>());
+        Given given = new Given(
+                new Command(auction, request, consent),
+                request instanceof Request.Puts(List<Put> rows) ? rows.size() : ROWS_IN_A_WRITE,
+                caller,
+                patience,
+                new CompletableFuture<>());
         waiting.add(given);
         var _ = rounds.next();
         return given.answer();
@@ -71,7 +77,9 @@ final class Direct {
         List<Given> batch = new ArrayList<>();
         try {
             var _ = NotSent.retrying(this::keepsAnyWaiting, this::getReady);
-            for (int rows = 0; rows < ROWS_IN_A_WRITE && !waiting.isEmpty(); rows += batch.getLast().rows()) {
+            for (int rows = 0;
+                    rows < ROWS_IN_A_WRITE && !waiting.isEmpty();
+                    rows += batch.getLast().rows()) {
                 batch.add(waiting.remove());
             }
             if (!waiting.isEmpty()) {
