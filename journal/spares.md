@@ -10,12 +10,12 @@ validator apart: each took the highest boot number that it heard plus one, so an
 
 1. A machine is named by its `Address`: an endpoint of its own, or "the cluster file's". A `Move` is the validator's signature on a shard, a count and an address.
    Everyone keeps the highest, by count and then by address. That needs no quorum, so a move can be taken from anybody.
-2. A machine signs a move only with a leave that its administrator or its fencing command has stored. One leave is good for one move.
+2. A machine signs a move only with a leave that its administrator or its fencing command has stored. The leave names the machine and the move that it ends, and any later move voids it.
 3. A `Boot` carries its machine's move and a nonce. A machine registers a boot only while the highest move that it knows names it.
 4. A peer keeps the first boot that it sees for each number, and says which in every answer. A start that is shown a rival with its number or a higher one
    takes a higher number and asks everything again, or stops if the rival's move outranks its own.
 5. A process that learns of a move away from it stops for good. What it still signs names boot 0, which counts with no honest vote.
-   It answers its successor, and nobody else's recovery.
+   It answers its first successor, and no other recovery and no read.
 6. A spare needs 13 answers, as every start does, and 12 of them from disks that are not refilling.
 7. If the old machine is said to be running, the spare also needs that machine's memory, and answers no peer's recovery until it has it.
 
@@ -26,7 +26,7 @@ The numbers are for 14 of 21. In each shard at most 6 validators are *faulty* at
 
 **A. No two starts of V finish recovery with one number.** Each has answers from 13 of the 20 others, so 6 answered both, and one of those is honest and has its disk.
 It stored the first of the two boots before it answered, and never replaces it by one of the same number. Its answer to the second therefore shows the first, or a higher one,
-and by rule 4 the second does not count that answer. A liar cannot invent a rival, since a boot is signed.
+and by rule 4 the second does not count that answer. A liar cannot invent a rival, since a boot is signed. A process that votes never takes another number, whatever it is shown.
 
 **B. Once the spare has registered boot N, the old process's votes add nothing that the spare does not know.** This is the old argument for votes in flight, which never needed the old process to be dead.
 A certificate with a vote of boot M < N has 13 other voters, none of whom knew of N as it voted. Six of them are among the 13 that registered N, and one of the six is honest with its disk.
@@ -36,7 +36,7 @@ With A, every two starts of V are ordered in this way. All parts of a memory mus
 
 **C. An old machine that has not heard is an old disk that answers.** It may tell a third validator's recovery, or a reader, what it knew before the move, and nobody who is asked may know better.
 That is why V stays faulty until that machine is off or knows. A fencing command gives the first. The second takes one exchange with any peer that knows:
-a peer answers each heartbeat or question of such a machine with the moves, and drops all else from it.
+a peer answers each heartbeat or question of such a machine with the moves, and drops all else from it. A machine that is replaced at its own address is named by the new move too, so it never learns, and V is faulty until it is off.
 
 **D. A superseded machine does not come back by itself.** After a restart it needs 13 answers before it registers. If its successor has finished, one honest answer has the successor's boot, and so its move (as in A).
 By rule 3 it then registers nothing. Its own disk keeps the move, too.
@@ -49,10 +49,10 @@ do not know the bid, and make a cut without it. That is 7 faulty. So each spare 
 
 **G. Two at once.** A spare's 13 answers include at most one refilling disk (rule 6). Of the 6 that they share with any earlier quorum, 5 are then neither spares nor other empty disks, so with 4 liars it
 learns every promise, however many spares start. With 10 machines gone, none gets its 12, none signs a move, and the shard waits for the old disks as it did before.
-The core does not count how many spares are fetching batches: a hard count needs a lock that a dead spare or two liars would hold for ever. The spare's program keeps to two, and the promise counts every one.
+The core does not count how many spares are fetching batches: a hard count needs a lock that a dead spare or two liars would hold for ever. [The spare's program](fencing.md) keeps to two while nobody lies, and the promise counts every one.
 
 **H. A running machine's handover takes no liar's place.** It stops voting, syncs the move, and only then tells its memory, so that memory is final and is what a restart on its own disk would have had. Until then the spare
-says nothing for V. Batches come by their hashes from any holder, the old machine first, and none that it promised is forgiven on the peers' word. Two things are not handed over, as with any lost disk: a seal whose report no process has stored, for which the spare has its clock, and
+says nothing for V, and tells no successor of its own. Only one successor gets the memory, so of two that race, the one that outranks may wait for its administrator. Batches come by their hashes from any holder, the old machine first, and none that it promised is forgiven on the peers' word. Two things are not handed over, as with any lost disk: a seal whose report no process has stored, for which the spare has its clock, and
 the urgent orders that V holds, which the spare has only once a peer offers them.
 
 ## What the simulator found
@@ -63,6 +63,34 @@ All four were in the handover from a running machine, or before a spare's move. 
 - The same, after the new machine restarted and forgot which those were. It now asks the old one at each start until it has them.
 - A new machine waited for batches, and in another day for a block, that only the old one had among the living, which needs a cluster that tolerates no liar. It now fetches from that one too.
 - A spare that had its first answers early never learned that the peers it lacked had moved, since gossip goes only to machines that run a process. It now asks everyone until it has moved.
+
+One day (seed 30094 at 371af45e) broke `reads-have-every-receipt` by a fault of the check. It read a new machine's batches from a slow disk, where the route reads them from memory.
+
+## What a second reading found
+
+Another reader found the argument sound, and four places where the code was not the argument. 6,000 simulated days had shown none of them. `TwoProcessesTest` has the first two.
+
+- A liar could show an old process its successor's boot, in a question about held batches. It then took that number, and both counted. That needs a successor at the same address, since a move would have stopped it.
+- A leave named no machine. A spare that started late, after another had taken over, displaced that live one with no fence.
+- Two successors could both have one running machine's memory, and a successor could pass on an empty one.
+- A superseded process went on answering reads from its frozen ledger.
+
+## From the fence to the result
+
+The target is a result within 30 s when 8 or 9 of 21 go 1 s before the close, with 375,000 bids in the shard. With exactly 14 left, everything waits for the slowest spare, which must fetch and file the whole day before it makes a share.
+
+| run | fenced | voting | has the batches | result |
+| --- | --- | --- | --- | --- |
+| 4 validators and their spares on four busy cores, 347,000 bids, 0a395107 | 0.3 s | 0.9 s | 4.4 s, after 4.7 core-seconds | 5.8 s |
+| two shards on one-core machines, 9 gone, 03201724: the quicker spare | 1.3 s | 3.4 s | 11.4 s, after 4.9 core-seconds | 51 s |
+| the same run's other spare, on a machine a third as fast | 1.3 s | 4.3 s | 34.4 s, after 15.2 core-seconds | 51 s |
+
+Each is one run, and nothing was lost in either. The second misses the target.
+
+- The first run's profile is flat. Of 229 samples until the batches, hashing them has 28, storing and indexing 22, the book 44, the heads 27 and shares 29. Compilations of over 0.1 s took 2 s beside that, since the warm-up does not practise a refill.
+- The roofline is about 5 µs an entry, or 2 core-seconds: 1 to receive and store, 1 to hash, and 2 to 3 to [file](restarts.md). The spare takes 13.
+- On the slow machine, the workers were not among the nine busiest threads for the first 22 s. The core thread, the peers' threads and the tunnel were, and much of their work was 13 waiting peers asking for combinations. Those questions have since been cut, and rows wait for the shares.
+- Not built: shares for the heads that the survivors name, before any filing. It would take the refill off the path to the unlock, but a member would then vouch for heads that it has not derived, which bears on secrecy.
 
 ## What was considered
 
