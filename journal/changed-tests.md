@@ -388,3 +388,12 @@ Two things in the rehearsal changed after a day had failed, and want a second re
 
 - A command that repeats a withdrawal across the close is rightly told that it is done, if the earlier one counts. The check called that "acknowledged and not revealed". It now takes such an answer for "it stood already", which must be true of the line's last counted row.
 - A cold account's row that goes back to an earlier amount of its line goes by `bid put`. `bid place` stops it by design, and the check called that "passed over".
+
+## Takeovers
+
+These want a second reader.
+
+- `ReadWatch` read an open auction's batches from the disk, where the route reads them from memory. It failed for a machine that had fetched a batch and not yet synced it. It now reads what the route reads.
+- `RecoveryTest.aSpareMovesOnTwelveWholeDisksAndNeedsOneMoreAnswer` had a leave that named no machine. It now names the one that it replaces.
+- The simulator's administrators changed after two days failed. As a day heals, they mend the full disk of a machine that is handing over, and they restart a spare that shared its address instead of giving it a new leave.
+- The planted bug of a start that ignores its rival was not caught in 300 random days, and has a scripted day.

@@ -68,7 +68,7 @@ One day (seed 30094 at 371af45e) broke `reads-have-every-receipt` by a fault of 
 
 ## What a second reading found
 
-Another reader found the argument sound, and four places where the code was not the argument. 6,000 simulated days had shown none of them. `TwoProcessesTest` has the first two.
+Another reader found the argument sound, and four places where the code was not the argument. Over 7,000 simulated days had shown none of them. `TwoProcessesTest` has the first two.
 
 - A liar could show an old process its successor's boot, in a question about held batches. It then took that number, and both counted. That needs a successor at the same address, since a move would have stopped it.
 - A leave named no machine. A spare that started late, after another had taken over, displaced that live one with no fence.

@@ -58,6 +58,30 @@ class TwoProcessesTest {
         assertThat(whereabouts.of(self.peer())).isEqualTo(quicker.address());
     }
 
+    /** The second outranks the first, which may have voted since. */
+    @Test
+    void onlyItsFirstSuccessorGetsARunningMachinesMemory() {
+        Recovery.genesis(host);
+        host.runMs(0);
+        Recovery recovery = start();
+        answer(recovery);
+        answer(recovery);
+
+        assertThat(inherit(recovery, move(1, "spare-a")))
+                .singleElement()
+                .matches(it -> it.memory().isPresent());
+        assertThat(self.active()).isFalse();
+        assertThat(inherit(recovery, move(1, "spare-b"))).isEmpty();
+        assertThat(whereabouts.of(self.peer())).isEqualTo(move(1, "spare-b").address());
+    }
+
+    private List<Tell> inherit(Recovery old, Move move) {
+        Boot boot = Boot.sign(self.cluster(), 0, 1, 11, new Boot.Start(7, Optional.of(move)), self.identity());
+        old.onMessage(1, move.address(), new Ask(Digest.ZERO, Optional.of(boot), Optional.empty()));
+        host.runMs(0);
+        return host.take(Tell.class);
+    }
+
     private Move move(int count, String machine) {
         return Move.sign(self.cluster(), 1, 0, count, Address.of(new Roster.Endpoint(machine, 1, 2)), self.identity());
     }

@@ -1,4 +1,4 @@
-package gavel.node;
+package gavel.node.api;
 
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,12 +7,19 @@ import gavel.client.Client;
 import gavel.client.Network;
 import gavel.core.recovery.Leave;
 import gavel.core.recovery.Takeover;
+import gavel.node.LocalRoster;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
 import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Urls;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,6 +84,13 @@ class TakeoverTest {
             start(spare);
             await("the spare votes", () -> nodes.get(spare).health().ready());
             settle(client, "moved");
+            try (HttpClient http =
+                    HttpClient.newBuilder().sslContext(PlainHttp.tls(cluster)).build()) {
+                var read = HttpRequest.newBuilder(PlainHttp.address(cluster, 3, Urls.withEdition(Urls.AUCTIONS)));
+                assertThat(http.send(read.build(), BodyHandlers.discarding()).statusCode())
+                        .as("a read of the old machine")
+                        .isEqualTo(503);
+            }
             assertThat(nodes.get(config(3, 0)).health().ready()).isFalse();
 
             stop(config(3, 0));
