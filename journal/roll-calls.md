@@ -125,6 +125,20 @@ Now a round with the heights and the block of the last costs nothing, pushes tha
 I then silenced one of four validators, and let another run 3% of the time from 1.5 s before the close, with 160 accounts. Results took 14.7 s on b7aea572 and 11.1 s on 0d837ac5, one run each.
 From 9 to 12 s after the close b7aea572 made 129 requests to quorums and 239 dials, and the new build none and 57. The silent validator's dials are among those.
 
+On 21 machines at ba36d3ee, none of which was starved, and with datagrams and much else beside these changes, one run each:
+
+| | calm | 7 silent |
+| --- | --- | --- |
+| results, s | 1.63 | 2.85 |
+| desks' requests and connections after the close | 12,800; 0 | 28,200; 2,800 |
+| awards after the result: half; 90%; all, ms | 50; 132; 842 | 150; 244; 9,081 |
+| cores that make shares ahead in the last second | 0.78 | 0.36 |
+
+So the starved case has not been played again on separate machines. The 9 s were my own doing: each validator that gave no notice added 0.4 s to the wait for the next, and among 40,000 some meet six or seven silent ones in a row.
+The wait is 0.4 s again, and a client stops once any notice has come, however late. By count the last account then has its awards 1 to 2 s after such a result. That was not measured.
+
+A desk with no page has no prompt watch, so its `end` still asks 7 validators from the result until the settlement. The real day has no such desk.
+
 | not built | why |
 | --- | --- |
 | One roll shared by all validators | A signer's work for a round is about 230 µs, so the last second's calls take about 0.08 core, and their askers 0.04 more. Sharing would save part of the first, and cost every cold command two hops and a liar's turns |

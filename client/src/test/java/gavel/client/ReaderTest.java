@@ -206,6 +206,19 @@ class ReaderTest extends OnScriptedCluster {
     }
 
     @Test
+    void aLateNoticeEndsTheSearchForAValidatorThatIsThere() throws InterruptedException {
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                var _ = asked.channel().eventLoop().schedule(asked::notice, 500, TimeUnit.MILLISECONDS);
+            }
+        };
+        var wins = reader.wins(TRUE, "ann");
+        Thread.sleep(3_500);
+        wins.cancel(false);
+        assertThat(servers.validatorsAsked()).hasSizeBetween(1, 2);
+    }
+
+    @Test
     void aReaderThatFindsEveryValidatorBusyAsksLessAndLessOften() throws InterruptedException {
         servers.script = asked -> asked.fail(503, "busy");
         var result = reader.result(TRUE.id());

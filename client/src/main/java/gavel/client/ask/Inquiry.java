@@ -128,6 +128,8 @@ public final class Inquiry<T> {
         /** Those in flight that owe a notice. */
         final Set<Integer> unnoticed = new HashSet<>();
 
+        final Set<Integer> noticed = new HashSet<>();
+
         /** Those that have seen a poll through, and owe no notice. */
         final Set<Integer> waitedAt = new HashSet<>();
 
@@ -336,6 +338,7 @@ public final class Inquiry<T> {
                 .call(call, body -> {
                     notice.set(body);
                     asked.unnoticed.remove(validator);
+                    asked.noticed.add(validator);
                 })
                 .whenComplete((_, _) -> asked.inHand.add(validator))
                 .thenApplyAsync(reply -> weigh(asked, validator, reply, notice.get()))
@@ -350,6 +353,7 @@ public final class Inquiry<T> {
                             asked.flying.remove(Integer.valueOf(validator));
                             asked.inHand.remove(validator);
                             asked.unnoticed.remove(validator);
+                            asked.noticed.remove(validator);
                             asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
                                 advance();
@@ -358,15 +362,16 @@ public final class Inquiry<T> {
                         links.loop());
     }
 
-    /** It goes on listening to a silent one, which may only be busy. That grows likelier with each, so the next gets longer. */
+    /** It goes on listening to a silent one, which may only be busy, and asks no more once any has given notice. */
     private void awaitNotice(Round asked, int validator) {
         asked.unnoticed.add(validator);
-        var _ = links.loop().after(NOTICE_WITHIN.toNanos() * (1 + asked.overdue), () -> {
+        var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
             boolean othersMayBeSilent =
                     asked.overdue < client.cluster().size() - client.cluster().quorum();
             if (asked.unnoticed.remove(validator)
                     && asked.equals(round)
                     && othersMayBeSilent
+                    && asked.noticed.isEmpty()
                     && !links.routes().isSlow()) {
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
                 backoff.ifPresent(Backoff::onFailure);
