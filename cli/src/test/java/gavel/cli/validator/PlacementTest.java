@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The traders and the exchange keep the cluster file of the ceremony throughout. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlacementTest {
-    private static final List<String> MEMBERS = List.of("a", "b", "c");
+    private static final List<String> MEMBERS = List.of("a", "b", "c", "d");
     private static final List<String> TRADERS = List.of("anna", "boris", "carl");
     private static final String CLUSTER = " --cluster @first.json";
     private static final String KEY = " --key @exchange.key" + CLUSTER;
@@ -50,7 +50,7 @@ class PlacementTest {
         admin = new Administrator(folder);
         String exchange = admin.ok("exchange create-key @exchange.key").strip();
         MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
-        first = admin.holdCeremony(1, MEMBERS, "--name grid --threshold 2 --exchange " + exchange);
+        first = admin.holdCeremony(1, MEMBERS, "--name grid --threshold 3 --exchange " + exchange);
         ClusterFile.write(folder.resolve("first.json"), first);
         admin.start(configs(0));
         for (String name : TRADERS) {
