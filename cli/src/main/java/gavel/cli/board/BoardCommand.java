@@ -4,6 +4,7 @@ import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Shifts;
 import gavel.client.Client;
+import gavel.client.Futures;
 import gavel.node.web.LoopbackServer;
 import java.io.IOException;
 import java.util.Map;
@@ -26,6 +27,8 @@ public final class BoardCommand extends ClusterAction {
 
     @Override
     protected Exit run(Client client) throws IOException, InterruptedException {
+        // The page takes the number of shards from its cluster file.
+        var _ = Futures.await(client.placements().lookAgain());
         shifts.begin(client);
         if (server == null) {
             server = untilTheEnd(new LoopbackServer());

@@ -1,6 +1,7 @@
 package gavel.sim.check;
 
 import static gavel.sim.check.Invariant.ANSWERS_VERIFY;
+import static gavel.sim.check.Invariant.AUCTIONS_KEEP_THEIR_PLACEMENT;
 import static gavel.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
 import static gavel.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
 import static gavel.sim.check.Invariant.ONE_LOG;
@@ -14,6 +15,7 @@ import gavel.core.Validator;
 import gavel.core.host.Peer;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
+import gavel.core.message.LaneMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.tally.Awards;
 import gavel.core.tally.Published;
@@ -290,6 +292,13 @@ public final class AuctionWatch {
     }
 
     void sent(Machine from, BiddingMessage message, boolean honest) {
+        if (!has(from.peer())) {
+            // A liar can name any auction, and an honest peer may tell it that it has nothing.
+            AUCTIONS_KEEP_THEIR_PLACEMENT.require(
+                    !honest || !(message instanceof LaneMessage.Tick),
+                    () -> from + " ticks in " + sale + ", which lacks its shard");
+            return;
+        }
         lanes.sent(from, message);
         acks.get(from.peer().shard()).sent(from, message, honest);
         if (message instanceof CloseMessage.AskExcluded ask) {
@@ -335,8 +344,10 @@ public final class AuctionWatch {
     }
 
     void heard(Machine to, BiddingMessage message) {
-        lanes.heard(to, message);
-        acks.get(to.peer().shard()).heard(to, message);
+        if (has(to.peer())) {
+            lanes.heard(to, message);
+            acks.get(to.peer().shard()).heard(to, message);
+        }
     }
 
     /** Whether any shard's cut is in the log. */
