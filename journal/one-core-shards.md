@@ -58,8 +58,7 @@ The changes were not played one at a time, since a run takes 32 quiet cores for 
 | A slow shard makes its early shares up to 10 s earlier: heads in the chunks that are left at the close | 27,300 in 133 | 23,200 in 95 | 9,000 more shares at each validator, in idle time |
 | A made-up close of 32,000 bids and 5,000 lots ends the warm-up: core-ms for links, rows and pages | 162, 162, 95 | 54, 86, 48 | 6 to 10 s of warm-up |
 | A roll that shows no key chains no entries. One waiting reader had the whole day chained during the opening: core-ms | 224 | 0 | |
-| `HeadStart` keeps the chunks' orders, and the opening looks round less often: core-ms in the last 3 s | 88 | about 35 | |
-| Only spares with no backlog are invited: invitations in the first second | 43 | under 40, which the trace left out | |
+| `HeadStart` keeps the chunks' orders, and the opening looks round less often: core-ms of its timer in the last 3 s | 70 | 28 | |
 
 On separate machines with AVX-512, two shards at 03201724 had results in 5.3 s. The shard without the log missed nothing, had its cut held at 2.3 s, and took 0.8 s from the unlock to its vote.
 
@@ -67,6 +66,7 @@ On separate machines with AVX-512, two shards at 03201724 had results in 5.3 s. 
 
 - In the last 2 s, full cores take over no other checker's lane, and check nothing while their receipts are slow. That is about a tenth of the core, and it is owed after the close. The runs above hardly reached this state.
 - After the close a process checks its own lanes first, and makes no shares while over 4,096 entries for each worker are unchecked.
+- Only spares with no backlog are invited to make shares.
 - Tallies are seconded, as results are. In the first run on separate machines the 11th vote came about 130 ms before the 14th.
 - The tree's bulk links are opened at the listing, and a result is encoded once for all the shards that ask for it.
 
