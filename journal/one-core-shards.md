@@ -78,6 +78,15 @@ They now ask again once the heads are final, if a sixteenth has. A member keeps 
 The optimising compiler took 12% of the process through the close, while under 2% of the samples were in code that it had yet to compile. Its niceness went from 12 to 17.
 I did not go to 19, because a method that is thrown away can wait in the interpreter until that compiler gets to it. On separate machines `ShortHashes.hash` had spent about 130 ms there.
 
+**Those two changes showed no gain.** `one-core-shard.sh --seed 4178` played the last 45 s once without them and once with them, on a host with no AVX-512. The second run also had the rows wait for the hold, as below.
+
+| | missed | rush wait, ms | combined; keys; vote, ms | results, s |
+| --- | --- | --- | --- | --- |
+| without | 975 | 913 | 3,673; 4,514; 4,865 | 5.17 |
+| with | 914 | 912 | 3,510; 4,537; 4,845 | 5.30 |
+
+I had expected half a second from them. One run each cannot tell whether that is noise. The hold came 160 ms sooner and the rows took it back, which pays only where other shards wait for that hold. They stay on the strength of the counts.
+
 ## A late fourteenth
 
 With nine of a shard dead, both spares were needed, and one was on a machine a third as quick as the other. It had the cut's batches after 34 s, and the result came after 51 s.
@@ -87,7 +96,7 @@ By the samples its opening and filing got about a third of its core. By the code
 - With only a quorum up, every opener makes the same proposal. A member now folds it once.
 - One full core leaves the register and the rows until its shard is held. Every shard waits for that hold, and seconding means that none waits for this process's tally, which had taken 4 s more.
 
-None of the three has been timed. Making shares on seven peers' word of the heads would skip the filing too. It changes what a member vouches for, and was not built.
+None of the three has been timed with a late member. Making shares on seven peers' word of the heads would skip the filing too. It changes what a member vouches for, and was not built.
 
 ## What did not help, or was not built
 

@@ -73,10 +73,14 @@ final class Revealing {
     }
 
     void advance() {
+        boolean isWhole = register != null && auction.closeEntry().isPresent() && lanes.complete();
+        if (isWhole) {
+            self.closeTimes().reach(auction.listing(), Step.BATCHES);
+        }
         if (givesWay()) {
             return;
         }
-        if (register != null && auction.closeEntry().isPresent() && lanes.complete()) {
+        if (register != null && isWhole) {
             rank(register);
         } else if (register != null && firmEntries() - filedEntries > Math.min(filedEntries, ENTRIES_PER_JOB)) {
             file(register);
@@ -135,7 +139,6 @@ final class Revealing {
 
     private void rank(Register taken) {
         register = null;
-        self.closeTimes().reach(auction.listing(), Step.BATCHES);
         forgetRestamped();
         List<CheckedBatch> batches = takeUnfiled();
         work(() -> new Paging(Standings.of(taken.add(batches), auction, self.shard())), this::hash);
