@@ -46,7 +46,7 @@ record Codec(MethodHandle reader, MethodHandle writer, Scale scale) {
         }
     }
 
-    private static RuntimeException unchecked(Throwable thrown) {
+    static RuntimeException unchecked(Throwable thrown) {
         return switch (thrown) {
             case MalformedException e -> e;
             case IllegalArgumentException e -> new MalformedException(String.valueOf(e.getMessage()), e);

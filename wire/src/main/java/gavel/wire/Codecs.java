@@ -3,6 +3,7 @@ package gavel.wire;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -11,17 +12,25 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Derives, once per type, the reader and writer of the encoding that {@link Wire} describes. */
 final class Codecs {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.publicLookup();
     private static final MethodType UNARY = MethodType.genericMethodType(1);
+
+    /**
+     * Joining method handles makes a class for each shape of record, which the ahead-of-time cache cannot hold. A short command
+     * saves more by reflection than it loses, so its launcher sets this. A process that stays up is quicker without. See journal/cold-commands.md.
+     */
+    private static final boolean IS_BRIEF = Boolean.getBoolean("gavel.brief");
 
     private static final Codec INT =
             Codec.of(ByteBuffer::getInt, (v, out) -> out.putInt((int) v), Scale.fixed(Integer.BYTES, Integer.BYTES));
@@ -116,7 +125,7 @@ final class Codecs {
                     Scale.fixed(1, Integer.BYTES));
         }
         if (type.isRecord()) {
-            return record(type);
+            return IS_BRIEF ? reflected(type) : record(type);
         }
         if (type.isSealed()) {
             return sealed(type);
@@ -164,6 +173,33 @@ final class Codecs {
                 INT.reader().type(),
                 new int[count]);
         return new Codec(reader, writer, Scale.record(List.of(scales)));
+    }
+
+    static Codec reflected(Class<?> type) throws ReflectiveOperationException {
+        RecordComponent[] components = type.getRecordComponents();
+        List<Codec> codecs = Stream.of(components).map(Codecs::component).toList();
+        Constructor<?> constructor =
+                type.getConstructor(Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        return Codec.of(
+                in -> {
+                    Object[] values = new Object[components.length];
+                    Arrays.setAll(values, i -> codecs.get(i).read(in));
+                    try {
+                        return constructor.newInstance(values);
+                    } catch (ReflectiveOperationException e) {
+                        throw Codec.unchecked(Objects.requireNonNullElse(e.getCause(), e));
+                    }
+                },
+                (value, out) -> {
+                    try {
+                        for (int i = 0; i < components.length; i++) {
+                            codecs.get(i).write(components[i].getAccessor().invoke(value), out);
+                        }
+                    } catch (ReflectiveOperationException e) {
+                        throw Codec.unchecked(Objects.requireNonNullElse(e.getCause(), e));
+                    }
+                },
+                Scale.record(codecs.stream().map(Codec::scale).toList()));
     }
 
     private static Codec component(RecordComponent component) {

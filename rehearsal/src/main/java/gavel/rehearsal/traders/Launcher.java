@@ -74,9 +74,8 @@ final class Launcher {
                 : Told.STOOD;
     }
 
-    /** It yields to the load host's other traders, whose processors a real command would not use. */
     private Ended run(List<String> words) {
-        List<String> command = new ArrayList<>(List.of("nice", program.toString()));
+        List<String> command = new ArrayList<>(List.of(program.toString()));
         command.addAll(words);
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(home.toFile()).redirectError(ProcessBuilder.Redirect.DISCARD);
