@@ -6,6 +6,7 @@ import gavel.protocol.file.Presence;
 import gavel.rehearsal.Practice;
 import gavel.rehearsal.cluster.EmbeddedCluster;
 import gavel.rehearsal.cluster.ScratchFolder;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /**
@@ -33,7 +35,7 @@ final class PrepareCommand extends Action {
         public static void main(String[] args) {
             List<List<String>> commands = List.of(
                     List.of("place", args[3], "1000"),
-                    List.of("replace", args[3], "1100"),
+                    List.of("replace", args[3], "1100", "--json", "--allow=deposit"),
                     List.of("send", args[2]),
                     List.of("replace", "--file", args[2]),
                     List.of("withdraw", "--file", args[2]),
@@ -67,8 +69,14 @@ final class PrepareCommand extends Action {
             Path file = Files.writeString(
                     scratch.dir().resolve("bids.csv"),
                     "lot,amount\n" + practice.listing().lots().getFirst().name() + ",1234.50\n");
+            // The launcher puts it first on the class path of a command that uses the cache.
+            Path parser = Path.of(named + ".jar");
+            Path jar = scratch.dir().resolve("parser.jar");
+            CacheableJar.write(Path.of(CommandLine.class.getProtectionDomain().getCodeSource().getLocation().toURI()), jar);
+            Files.move(jar, parser, StandardCopyOption.ATOMIC_MOVE);
             record(
                     draft,
+                    parser + File.pathSeparator + System.getProperty("java.class.path"),
                     List.of(
                             "--cluster=" + cluster.folder().clusterFile(),
                             "--account=" + practice.account().path(),
@@ -80,14 +88,14 @@ final class PrepareCommand extends Action {
         return Exit.OK;
     }
 
-    private static void record(Path cache, List<String> arguments) throws IOException, InterruptedException {
+    private static void record(Path cache, String classPath, List<String> arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         // Without the optimising compiler the Vector API stays unloaded, and a cache cannot hold its classes.
         command.add("-XX:TieredStopAtLevel=1");
         command.addAll(List.of(
-                "-XX:AOTCacheOutput=" + cache, "-cp", System.getProperty("java.class.path"), Training.class.getName()));
+                "-XX:AOTCacheOutput=" + cache, "-cp", classPath, Training.class.getName()));
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> output = jvm.inputReader().lines().toList();
