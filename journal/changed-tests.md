@@ -384,10 +384,11 @@ Both of the oracle's lots now have a border, so its listings have other ids. `He
 | `RehearsalTest.alsoWithColdCommands` | its first form, beside the one without commands. It passes on 32 shared cores, and fails on four starved ones. It is not marked, since a mark fails where it passes |
 | the client's `StandbyTest` | the first form is marked as expected to fail: a fifth copy follows four that have no notice. The passing case bounds the copies until 440 ms again, if they have their notices |
 
-Two things in the rehearsal changed after a day had failed, and want a second reader.
+Three things in the rehearsal changed after a day had failed, and want a second reader.
 
 - A command that repeats a withdrawal across the close is rightly told that it is done, if the earlier one counts. The check called that "acknowledged and not revealed". It now takes such an answer for "it stood already", which must be true of the line's last counted row.
 - A cold account's row that goes back to an earlier amount of its line goes by `bid put`. `bid place` stops it by design, and the check called that "passed over".
+- Real processes no longer run under `nice`, after they had been nearly all of two days' misses. That makes their part easier, and their load host's other traders' harder.
 
 ## Takeovers
 

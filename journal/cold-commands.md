@@ -44,15 +44,17 @@ Calls could be sooner only by being more, and each costs every signer.
 
 ## Real processes
 
-They are now nearly all that misses. `bid place` takes 1.2 to 1.4 s of processor time, and the rehearsal runs it at low priority on a load host that is two thirds busy. Its median there is 1.6 s, and its slowest take 5.
-On idle cores it takes 1.2 to 1.4 s. A trader's own machine would be nearer to that, and no day has given these accounts one.
+They are now nearly all that misses. `bid place` took 1.2 to 1.4 s of processor time, and the rehearsal ran it at low priority on a load host that was two thirds busy. Its median there was 1.6 s, and its slowest took 5.
+No trader's machine is like that, so the rehearsal now gives it the usual priority. A log of class loading showed what the ahead-of-time cache lacked.
 
-| tried, in turn on four shared cores | processor time, s |
+| each by itself, in turn on four shared cores | processor time, s |
 | --- | --- |
-| picocli's classes copied into a later format, so that the ahead-of-time cache takes them. It was committed and reverted, since it rewrites a library for so little | 1.38 to 1.28, in five pairs |
-| beside that: reflection without method handles; no customising of them; later compilation | 1.35; 1.50; 1.38, against 1.38, in six runs each |
+| **picocli's classes are copied into a later format,** since the cache takes none of Java 5's | 1.38 to 1.28, in five pairs |
+| **records are encoded by reflection,** which leaves 69 of 560 lambda forms to be made | 1.41 to 1.27, in eight pairs |
+| flags alone, beside the first: native reflection; no customising of method handles; later compilation | 1.35; 1.50; 1.38, against 1.38, in six runs each |
 
-About 550 lambda forms are still made at each start, most of them by the codecs. Codecs that a short command could run without method handles are the next thing to try.
+The first was reverted as too small, and brought back with the second. Together they took `bid place` from 1.78 to 1.49 s in ten pairs, on a busier machine. A book of 4,000 rows took 6.4 and 6.3 s, and its list 3.0 and 3.3, in three pairs.
+The price is a second way to run a record's codec. The rest of the second was not profiled, and none of this was timed on quiet cores.
 
 ## A starved validator that every quorum needs
 

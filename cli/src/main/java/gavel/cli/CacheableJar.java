@@ -19,7 +19,8 @@ final class CacheableJar {
     private static final ClassFileVersion JAVA_8 = ClassFileVersion.of(ClassFile.JAVA_8_VERSION, 0);
 
     /** Code that is written anew gets the stack maps which that format asks for. */
-    private static final ClassTransform UPGRADE = ((ClassTransform) (copy, part) -> copy.with(part instanceof ClassFileVersion ? JAVA_8 : part))
+    private static final ClassTransform UPGRADE = ((ClassTransform)
+                    (copy, part) -> copy.with(part instanceof ClassFileVersion ? JAVA_8 : part))
             .andThen(ClassTransform.transformingMethodBodies(CodeTransform.ACCEPT_ALL));
 
     private CacheableJar() {}

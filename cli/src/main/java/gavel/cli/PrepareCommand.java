@@ -72,7 +72,13 @@ final class PrepareCommand extends Action {
             // The launcher puts it first on the class path of a command that uses the cache.
             Path parser = Path.of(named + ".jar");
             Path jar = scratch.dir().resolve("parser.jar");
-            CacheableJar.write(Path.of(CommandLine.class.getProtectionDomain().getCodeSource().getLocation().toURI()), jar);
+            CacheableJar.write(
+                    Path.of(CommandLine.class
+                            .getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI()),
+                    jar);
             Files.move(jar, parser, StandardCopyOption.ATOMIC_MOVE);
             record(
                     draft,
@@ -88,14 +94,14 @@ final class PrepareCommand extends Action {
         return Exit.OK;
     }
 
-    private static void record(Path cache, String classPath, List<String> arguments) throws IOException, InterruptedException {
+    private static void record(Path cache, String classPath, List<String> arguments)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         // Without the optimising compiler the Vector API stays unloaded, and a cache cannot hold its classes.
         command.add("-XX:TieredStopAtLevel=1");
-        command.addAll(List.of(
-                "-XX:AOTCacheOutput=" + cache, "-cp", classPath, Training.class.getName()));
+        command.addAll(List.of("-XX:AOTCacheOutput=" + cache, "-cp", classPath, Training.class.getName()));
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> output = jvm.inputReader().lines().toList();

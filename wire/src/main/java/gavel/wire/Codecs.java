@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,8 +178,8 @@ final class Codecs {
     static Codec reflected(Class<?> type) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
         List<Codec> codecs = Stream.of(components).map(Codecs::component).toList();
-        Constructor<?> constructor =
-                type.getConstructor(Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        Constructor<?> constructor = type.getConstructor(
+                Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
         return Codec.of(
                 in -> {
                     Object[] values = new Object[components.length];
