@@ -382,7 +382,7 @@ Both of the oracle's lots now have a border, so its listings have other ids. `He
 | `SlowQuorumTest`, starved survivors | passes: 71 missed, the earliest at 652 ms, against a bound of two pauses and 300 ms. The first form was never committed, so this one follows its description. Two other timings, under that wider window, gave 618 and 642 ms |
 | `ClientPolicyTest`, 99% under 500 ms | passes, beside the later bound on all |
 | `RehearsalTest.alsoWithColdCommands` | its first form, beside the one without commands. It passes on 32 shared cores, and fails on four starved ones. It is not marked, since a mark fails where it passes |
-| the client's `StandbyTest` | the first form is marked as expected to fail: a fifth copy follows four that have no notice. The passing case bounds the copies until 440 ms again, if they have their notices |
+| the client's `StandbyTest` | the first form failed, since a fifth copy followed four that had no notice. It passes since a busy cluster's notices get longer |
 
 Three things in the rehearsal changed after a day had failed, and want a second reader.
 

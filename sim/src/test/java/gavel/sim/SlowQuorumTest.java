@@ -37,7 +37,7 @@ class SlowQuorumTest {
             it.at(-7_000, () -> it.machines.subList(0, 7).forEach(Machine::pause));
             for (int i = 7; i < 9; i++) {
                 Machine starved = it.machines.get(i);
-                for (long atMs = -7_000 + 365 * (i - 7); atMs < 10_000; atMs += 730) {
+                for (long atMs = -7_000 + 365L * (i - 7); atMs < 10_000; atMs += 730) {
                     it.at(atMs, starved::pause);
                     it.at(atMs + 700, starved::resume);
                 }
