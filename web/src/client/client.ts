@@ -59,7 +59,7 @@ export class Client {
     private readonly cluster: Cluster,
     connect: (member: Member) => Transport,
   ) {
-    cluster.isSigned = isSigned;
+    cluster.checkSignaturesBy(isSigned);
     this.downloads = new Downloads(cluster.overlap);
     this.validators = cluster.members.map(
       (member) => new Validator(cluster, connect(member), undefined, this.downloads),

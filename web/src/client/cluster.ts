@@ -48,8 +48,7 @@ export function fingerprint({ roster, key }: Pick<ClusterFile, "roster" | "key">
 export type IsSigned = (signature: Uint8Array, signed: Uint8Array, key: Uint8Array) => boolean;
 
 export class Cluster {
-  /** A `Client` puts in one that is quicker, and that pages do without. */
-  isSigned: IsSigned = (signature, signed, key) => ed25519.verify(signature, signed, key, { zip215: true });
+  #isSigned: IsSigned = (signature, signed, key) => ed25519.verify(signature, signed, key, { zip215: true });
 
   readonly id: Hex;
   readonly name: string;
@@ -106,6 +105,11 @@ export class Cluster {
     return hash("auction", this.id, Listing.encode(listing));
   }
 
+  /** A `Client` brings a check that is quicker, and that pages do without. */
+  checkSignaturesBy(isSigned: IsSigned): void {
+    this.#isSigned = isSigned;
+  }
+
   /** Whether exactly a quorum of the shard, whose votes can count together, signed the statement. */
   certifies(shard: number, statement: Hex, { cohorts }: Certificate): boolean {
     const votes = cohorts.flatMap(({ boots, signers }) => signers.map((signer) => ({ ...signer, boots })));
@@ -121,7 +125,7 @@ export class Cluster {
         return (
           identity !== undefined &&
           votes.every((other) => bootOf(other.boots, validator) <= bootOf(boots, validator)) &&
-          this.isSigned(hexToBytes(signature), hexToBytes(signed), hexToBytes(identity))
+          this.#isSigned(hexToBytes(signature), hexToBytes(signed), hexToBytes(identity))
         );
       })
     );
