@@ -54,6 +54,7 @@ def test_a_user_sets_the_book_of_its_border_and_nothing_else(market, desk, addre
     with pytest.raises(Declined, match="ends if its user is removed"):
         annas.book()
     auction.withdraw_all()
+    market.gavel("exchange cancel firm --reason Done")
 
 
 def test_a_call_that_arrives_behind_a_later_one_is_no_bad_input(market, desk, monkeypatch):
@@ -66,6 +67,7 @@ def test_a_call_that_arrives_behind_a_later_one_is_no_bad_input(market, desk, mo
             auction.put([{"lot": "cable", "amount": 60}])
     assert standing(auction) == {"cable 50.00 None "}
     auction.withdraw_all()
+    market.gavel("exchange cancel overtaken --reason Done")
 
 
 def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):

@@ -206,6 +206,7 @@ class StaleAnswersTest {
                 "/api/files/{kind}",
                 "/api/answers/{ticket}",
                 "/api/answers/{ticket}/drop",
+                "/api/firm",
                 "/api/waiting"));
         Stream.of("listing", "awards", "end", "pulse", "put")
                 .map(prefix::concat)
