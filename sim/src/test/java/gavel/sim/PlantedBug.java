@@ -329,7 +329,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
             bug("one lost disk too many", LOST_OR_FORKED)
                     .on(Scene.FORGOTTEN_VOTES)
-                    .in("sim.Fleet", "plot.lies().size() >= size.tolerated()", "plot.lies().size() > size.tolerated()")
+                    .in("sim.Fleet", "plot.lies().size() < size.tolerated()", "plot.lies().size() <= size.tolerated()")
                     .in("sim.Nemesis", "amnesia = size.tolerated() >", "amnesia = size.tolerated() >="),
             bug("a claim on batch 0", NOTHING_THROWS)
                     .on(Scene.FALSE_MEMORIES)

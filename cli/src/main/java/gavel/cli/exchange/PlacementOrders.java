@@ -95,6 +95,7 @@ final class PlacementOrders {
             } else if (file.filter(Presence::exists).isPresent()) {
                 throw new IllegalArgumentException(file.get() + " exists, and may have been accepted: name a new file");
             }
+            requireCurrent(Futures.await(client.reader().successor()));
             Cluster present = Futures.await(client.placements().present());
             if (file.isEmpty()) {
                 return show(present, "");
@@ -203,6 +204,7 @@ final class PlacementOrders {
 
         @Override
         protected Exit run(Client client) {
+            requireCurrent(Futures.await(client.reader().successor()));
             Cluster present = Futures.await(client.placements().present());
             Placement next = PlacementFile.read(file, present);
             String repeated = "Already ordered. " + describe(next) + ".";

@@ -217,6 +217,8 @@ class FollowingHandoversTest {
                         "list @lots.csv --name late --close 2020-01-01T00:00Z",
                         "cancel none --reason Fog",
                         "postpone @lots.csv --name daily --id 0 --close +1h --reason Fog",
+                        "placement",
+                        "place @next.json",
                         "withdraw-lots weekly nowhere")
                 .forEach(words -> lines.add("exchange " + words + " --key @exchange.key"));
         // The servers have tests below, and the others are about the very cluster that the file names.

@@ -33,7 +33,6 @@ import java.util.Set;
 
 /** Sees everything that happens in a day, and throws a {@link Violation} in the event that breaks an invariant. */
 public final class Witness implements Network.Tap {
-    private final Keys keys;
     private final Set<Integer> liars;
     private final Agenda agenda;
     private final Map<Digest, AuctionWatch> auctions = new LinkedHashMap<>();
@@ -45,7 +44,6 @@ public final class Witness implements Network.Tap {
 
     /** @param liars the validators that are dishonest at any time in the day */
     public Witness(Keys keys, Set<Integer> liars, Agenda agenda) {
-        this.keys = keys;
         this.liars = liars;
         this.agenda = agenda;
         this.rules = new RulesWatch(keys.cluster().roster().rules());
