@@ -22,16 +22,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One listing's direct instructions, until they are sent. They are sealed in the order in which they came, and those that have come by
+ * One listing's direct instructions, until they are sent. They are sealed in the order in which they came, and all that have come by
  * then share their sealing and one write to disk. Nothing is read for them while the folder has the listing and the clock a
  * {@link CarriedTime}. Thread-safe.
  */
 final class Direct {
-    /** The first rows of a burst are then on their way while the rest are sealed. So many still fill several cores. */
-    private static final int ROWS_IN_A_WRITE = 512;
-
-    private record Given(
-            Command command, int rows, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
+    private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
 
     private record Sent(Given given, Saving saving) {}
 
@@ -62,12 +58,7 @@ final class Direct {
                 || consent.shown().isPresent()) {
             throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
         }
-        Given given = new Given(
-                new Command(auction, request, consent),
-                request instanceof Request.Puts(List<Put> rows) ? rows.size() : ROWS_IN_A_WRITE,
-                caller,
-                patience,
-                new CompletableFuture<>());
+        Given given = new Given(new Command(auction, request, consent), caller, patience, new CompletableFuture<>());
         waiting.add(given);
         var _ = rounds.next();
         return given.answer();
@@ -77,14 +68,7 @@ final class Direct {
         List<Given> batch = new ArrayList<>();
         try {
             var _ = NotSent.retrying(this::keepsAnyWaiting, this::getReady);
-            for (int rows = 0;
-                    rows < ROWS_IN_A_WRITE && !waiting.isEmpty();
-                    rows += batch.getLast().rows()) {
-                batch.add(waiting.remove());
-            }
-            if (!waiting.isEmpty()) {
-                var _ = rounds.next();
-            }
+            Stream.generate(waiting::poll).takeWhile(Objects::nonNull).forEach(batch::add);
             batch.removeIf(this::isGivenUp);
             if (!batch.isEmpty()) {
                 List<Runnable> steps = new ArrayList<>();
