@@ -113,3 +113,35 @@ With 7 silent, 3bb8cc3c collapsed behind two starved survivors and missed 15,474
 
 That day's rush wait was a burst's: 3,000 rows in one instant took 0.9 s, and once 2.2. A fifth of the rows change the one before, so it comes as 600 puts, and each meets a line of the last.
 `Trader` then sealed what it had and planned the put again, so it sealed five rows at a time on one core. A put that is surely later now only takes the next revision, and all are sealed together.
+
+`benchmarks/BurstSpeed.java` gives five such bursts after 8,000 single puts. It shared six AMD cores without AVX-512 with its three validators, over the loopback. These are three runs each, in turn.
+
+| ms until the last answer | the first burst | the median of five |
+| --- | --- | --- |
+| 3bb8cc3c | 1,539, 1,416, 1,518 | 643, 740, 1,014 |
+| sealed together | 530, 610, 728 | 528, 781, 506 |
+| and sent 512 rows at a time (ba2faf40, reverted) | 757, 656, 605 | 548, 776, 471 |
+
+A load host sees one burst at most, so the first column counts. On separate machines bursts took 480 to 760 ms before this change, and single bids' 99.9th percentile was 180 to 350.
+**So bursts are still what stands between the real day and 250 ms.** In a first burst, two thirds of the process's samples are the compiler's, since the put's code meets branches that it has never taken.
+Of the rest, planning and sealing have a quarter each. The floor is about 100 ms of sealing and 150 to 226 of network. Next I would have `Trader.warmUp` practise a burst's planning too.
+
+## With lost packets
+
+`LOSS=0.5 JITTER=5 benchmarks/distant-day.sh --validators 5 --scale 0.02 --seconds 30`, a bare day, on the same machine and in the same runs. Other changes lie between the two builds, and the validators had 15 s of their warm-up.
+
+| | TCP (3bb8cc3c) | datagrams |
+| --- | --- | --- |
+| missed | 0, 0, 0 | 0, 0, 0 |
+| single bids' 99.9th percentile, ms | 203, 204, 206 | 206, 219, 219 |
+| the worst second's, ms | 330, 312, 329 | **561, 448, 602** |
+| packets, thousands | 308, 308, 310 | 238, 242, 241 |
+| CPU a bid, µs | 2,959, 2,940, 2,961 | **3,624, 3,329, 3,150** |
+
+So a lost packet costs about 110 ms either way, which is a timer and not a tick. In five of the six runs the worst second was among the day's first four, in which clients connect, as it was for [the standbys](standbys.md#over-real-tcp-on-one-machine).
+Why it is worse with datagrams is not traced. The JDK's AES-GCM is loaded and interpreted just then, and the validators' warm-up does not cover it. That may be part of the CPU too, but that build also ran beside two burst benchmarks, and the other beside one.
+
+## Not reached
+
+The fourfold day and books of 10,000 rows were not worked on. The fourfold day's connections are shared, so datagrams do nothing for it. The last second's median is 132 ms, and 88 when waves end 10 s before the close,
+so a rush wait of 150 ms needs shorter ticks, and not fewer packets.
