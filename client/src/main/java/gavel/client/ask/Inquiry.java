@@ -12,6 +12,7 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.Move;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.net.HttpURLConnection;
@@ -133,6 +134,9 @@ public final class Inquiry<T> {
         /** Those that have seen a poll through, and owe no notice. */
         final Set<Integer> waitedAt = new HashSet<>();
 
+        /** Those that were known when it began. */
+        List<Move> moves = List.of();
+
         int overdue;
         int heard;
         int withoutQuorum;
@@ -247,6 +251,7 @@ public final class Inquiry<T> {
 
     private void nextRound() {
         round = new Round(round.number + 1);
+        round.moves = links.moves();
         round.unasked.addAll(links.preference());
         advance();
     }
@@ -297,6 +302,9 @@ public final class Inquiry<T> {
             result.complete(List.copyOf(most(round.answers)));
         } else if ((takesDoubt || hopeless) && unsure.isPresent()) {
             result.completeExceptionally(unsure.get().explainWithoutQuorum());
+        } else if (hopeless && !links.isClosed() && round.number < ROUNDS && !round.moves.equals(links.moves())) {
+            // Some were asked at addresses that they have left.
+            nextRound();
         } else if (hopeless && (round.archived >= overlap || isTakenAway())) {
             result.completeExceptionally(new ClusterException.Archived());
         } else if (links.isClosed()

@@ -128,6 +128,11 @@ public final class Links implements Transport {
         return routes.preference();
     }
 
+    /** Those that it has heard of in this shard. */
+    public List<Move> moves() {
+        return dialer.moves().inShard(shard);
+    }
+
     public Link to(int validator) {
         routes.use(validator);
         return Objects.requireNonNull(links.get(validator));
