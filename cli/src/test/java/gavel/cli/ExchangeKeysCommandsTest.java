@@ -92,7 +92,12 @@ class ExchangeKeysCommandsTest extends Market {
                 .containsOnlyOnce("Signed by");
         assertThat(refused("exchange pay-out %s --reference out --draft %s", payouts, order))
                 .contains("exists");
-        assertThat(failed("exchange send %s", order)).contains("two keys");
+        assertThat(failed("exchange send %s", order)).contains("two keys").doesNotContain("anew");
+
+        Path tooMuch = folder.resolve("too-much.order");
+        ok("exchange pay-out %s --reference all --draft %s", file("all", "account,amount\nhydro,99999\n"), tooMuch);
+        assertThat(failed("exchange send %s", sign(tooMuch, "anna", "boris")))
+                .contains("more than the account has free", "draft it anew");
 
         Path edited = Files.writeString(
                 folder.resolve("edited.order"), Files.readString(order).replace("800.00", "900.00"));

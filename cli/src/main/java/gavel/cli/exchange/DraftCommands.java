@@ -19,6 +19,7 @@ import gavel.wire.Digest;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -117,6 +118,15 @@ final class DraftCommands {
             description = "Give a signed draft to the validators. It needs no key, and cannot act twice.",
             footer = "  gavel exchange send payouts.order")
     static final class Send extends UrgentAction {
+        /** These never reach the log, so the same draft can yet pass. */
+        private static final Set<Refusal> UNDECIDED = Set.of(
+                Refusal.BUSY,
+                Refusal.BAD_SIGNATURE,
+                Refusal.NOT_PERMITTED,
+                Refusal.TOO_FEW_OF_THE_ROOT,
+                Refusal.SECOND_SIGNATURE,
+                Refusal.NEW_ROOT_UNPROVED);
+
         @Parameters(
                 paramLabel = "FILE",
                 arity = "1..*",
@@ -137,6 +147,8 @@ final class DraftCommands {
             if (outcome.isRefused(Refusal.TOO_OLD)) {
                 note(
                         "A draft lapses once another order about the same thing is logged. If it is still meant, draft it anew.");
+            } else if (outcome instanceof Outcome.Refused refused && !UNDECIDED.contains(refused.refusal())) {
+                note("A refused draft stays refused. Once the cause has gone, draft it anew.");
             }
             if (outcome instanceof Outcome.Crossed) {
                 throw new Failure(
