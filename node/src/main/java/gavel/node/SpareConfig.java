@@ -43,7 +43,7 @@ public record SpareConfig(
             throw new IllegalArgumentException("fence is a list of a program's absolute path and its arguments");
         }
         if (fenceTimeoutSeconds.filter(seconds -> seconds < 1).isPresent()) {
-            throw new IllegalArgumentException("fence_timeout_seconds is at least 1");
+            throw new IllegalArgumentException("fenceTimeoutSeconds is at least 1");
         }
     }
 
