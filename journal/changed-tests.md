@@ -398,3 +398,6 @@ These want a second reader.
 - `RecoveryTest.aSpareMovesOnTwelveWholeDisksAndNeedsOneMoreAnswer` had a leave that named no machine. It now names the one that it replaces.
 - The simulator's administrators changed after two days failed. As a day heals, they mend the full disk of a machine that is handing over, and they restart a spare that shared its address instead of giving it a new leave.
 - The planted bug of a start that ignores its rival was not caught in 300 random days, and has a scripted day.
+
+The oracle's `ClientStandIns` gained a stand-in for the client's UDP socket, which gives none. Without it a connection on paper opened a real socket and stalled, and most of the oracle's tests failed. So the oracle plays no datagrams.
+The client's `StandbyTest.fourCopiesAreAllEvenIfNoneIsAnswered` lost its mark, unchanged, since a busy cluster's notices may now take longer.

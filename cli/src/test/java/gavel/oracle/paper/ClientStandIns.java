@@ -1,5 +1,6 @@
 package gavel.oracle.paper;
 
+import gavel.client.net.DatagramPort;
 import gavel.client.net.Dialer;
 import gavel.client.net.Loop;
 import gavel.client.net.Tls;
@@ -13,6 +14,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ public final class ClientStandIns {
     @Replaces(Dialer.class)
     public static CompletableFuture<Channel> dial(Dialer dialer, int validator, int shard, Loop loop) {
         return CompletableFuture.supplyAsync(() -> UPLINK.get().connect(validator), loop);
+    }
+
+    @Replaces(Dialer.class)
+    public static Optional<DatagramPort> portBeside(Dialer dialer, Channel connection) {
+        return Optional.empty();
     }
 
     @Replaces(Dialer.class)
