@@ -170,3 +170,7 @@ On the bare day with 7 silent no survivor was starved. The later phases end toge
 I had expected the second set of connections to explain much of the earlier real days. Without it the calm day was no better: 3,082 missed against 3,852, on machines with more stolen time.
 
 5.0.0's calm day reported 115 wrong balances, all at one load host. Each example is too high by exactly that account's charge, and I had listed the next day, which refunds the charges, without waiting for every host to have read them.
+
+## The fifth question
+
+Desks are now quiet around a close, rolls no longer queue behind the opening, and a cold command reads once. What does the real day miss now, calm and with 7 silent, and what fills the last seconds?
