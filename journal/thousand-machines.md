@@ -155,3 +155,7 @@ The machines had only AVX2. One calm day of 801,608 bids missed 1,859, with a ru
 
 The core is full from 10 s before the close, so the last shares are made after it. A process needs 5.4 s of processor time from the close to the result, and gets 0.62 of its core.
 The sampler itself took 0.04, so the large run samples only a few machines. Warm-ups took 107 to 228 s, and the last of them held up the listing for two minutes.
+
+## Spares on two shards (03201724)
+
+Does a spare take over in time on one core behind a tunnel, with nine of a shard's 21 gone, and do the three days' steps fit the large run's budget? That takes the same two shards and 21 spares.
