@@ -174,3 +174,7 @@ I had expected the second set of connections to explain much of the earlier real
 ## The fifth question
 
 Desks are now quiet around a close, rolls no longer queue behind the opening, and a cold command reads once. What does the real day miss now, calm and with 7 silent, and what fills the last seconds?
+
+## The sixth question
+
+Lone bids now travel as datagrams, and a validator that lags gets few handshakes. Does that free the tunnels, and does the day with 7 silent still collapse?
