@@ -159,3 +159,9 @@ The sampler itself took 0.04, so the large run samples only a few machines. Warm
 ## Spares on two shards (03201724)
 
 Does a spare take over in time on one core behind a tunnel, with nine of a shard's 21 gone, and do the three days' steps fit the large run's budget? That takes the same two shards and 21 spares.
+
+With AVX-512, one run each. The calm day missed 1,089, all in the first shard, with a rush wait of 1,149 ms and results after 5.3 s. With a tenth lost those were 513, 2,347 ms and 6.5 s.
+With nine of the second shard gone, two spares had fenced them 1.2 s after the close and voted after 3.3 and 4.3 s. Nothing was lost, but **the result took 51 s**. All 14 are then needed, and one spare was a machine three times
+slower than the other. It spent 22 s of its processor on a day's batches, rows and shares, while the others kept asking it for combinations.
+
+One load host had 185,000 bids, and was still making its rows when the second and third days were listed. So the large run waits until every load host is ready, and has 40 shards and 138 load hosts in place of 41 and 117.
