@@ -212,3 +212,17 @@ Memory, disk and traffic are the most that any machine used.
 | 3,000,000 | 106,000 | 8 | 1 | 2.4 GB | 310 MB | 100 Mbit/s | 7.5 s |
 | 3,160,000 | 112,000 | 4 | 1 | 2.3 GB | 480 MB | 110 Mbit/s | 14.2 s |
 | 15,000,000 | 530,000 | 22 | 1 | 2.5 GB | 520 MB | 240 Mbit/s | 13.6 s |
+
+## Doubling the shards on one machine
+
+`benchmarks/scale-out.sh` gives each shard 3 validators and 40,000 bids in 20 s, with a core for each process. These are three runs on one machine with 32 AMD EPYC cores,
+where the three smaller sizes ran side by side. No bid was missed. Twice the shards carry twice the bids at the same median wait, but the rush wait on 8 is over a quarter longer than on 1.
+
+| shards | median wait, ms | rush wait, ms | results, ms |
+| --- | --- | --- | --- |
+| 1 | 43; 44; 40 | 250; 242; 265 | 748; 793; 773 |
+| 2 | 47; 43; 40 | 243; 276; 223 | 665; 825; 704 |
+| 4 | 46; 45; 41 | 349; 256; 296 | 890; 957; 632 |
+| 8 | 43; 49; 40 | 379; 320; 305 | 890; 970; 779 |
+
+![Time to results by the bids in a shard, and the first shard's traffic by the number of shards](scaling.svg)

@@ -165,3 +165,39 @@ With nine of the second shard gone, two spares had fenced them 1.2 s after the c
 slower than the other. It spent 22 s of its processor on a day's batches, rows and shares, while the others kept asking it for combinations.
 
 One load host had 185,000 bids, and was still making its rows when the second and third days were listed. So the large run waits until every load host is ready, and has 40 shards and 138 load hosts in place of 41 and 117.
+
+## The second large run (3a833f4d)
+
+The request for 1,000 machines was refused again: no cluster of more than 500 was available. So it was the fivefold day on 20 shards, with 21 spares and 58 load hosts. A shard has 395,000 bids, as planned,
+but the accounts and lots are half the tenfold day's. All 500 had AVX-512, where 4.0.0's had none, so **the gain over that run is partly the machines'**. [Sizing](../docs/sizing.md#what-a-day-needs) has the figures.
+From the request to the last report took 25 minutes and 211 core-hours.
+
+**When the shards finished,** in ms after the close, at each shard's median process: half; 90%; the last.
+
+| phase | calm | a tenth lost | a quorum broken | the limit, and how it was counted |
+| --- | --- | --- | --- | --- |
+| a quorum has reported | 199; 224; 245 | 205; 259; 368 | 192; 333; 4,008 | 25: two trips and a sync |
+| every cut is in the log | 1,270; 1,285; 1,293 | 1,093; 1,110; 1,124 | 4,757; 4,767; 4,803 | about 200: 20 cuts in a few blocks |
+| the shard's shares are combined | 2,508; 2,757; 3,503 | 2,837; 4,184; 4,438 | 3,008; 4,196; 27,923 | about 1,400, at the floors of the arithmetic |
+| the unlock | 3,629; 3,647; 3,651 | 5,098; 5,119; 5,123 | 28,153; 28,175; 28,182 | 100 after the slowest shard |
+| the shard has its amounts | 4,251; 4,342; 5,057 | 5,748; 5,866; 6,548 | 28,870; 29,220; 29,324 | 500 after the unlock |
+| the result has come down the tree | 6,142; 6,198; 6,224 | 9,186; 9,233; 9,237 | 31,587; 31,664; 31,669 | 2,500 in all |
+
+| the median sampled validator's core, calm | computing | kernel | stolen | idle | of which the tunnel | of which compiling | disk busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 90 to 10 s before the close | 0.31 | 0.21 | 0.06 | 0.40 | 0.11 | 0.04 | 2% |
+| the last second | 0.56 | 0.27 | 0.09 | 0.08 | 0.14 | 0.06 | 6% |
+| until the shares are combined | 0.60 | 0.20 | 0.10 | 0.06 | 0.10 | 0.10 | 2% |
+| from the keys to the result | 0.48 | 0.17 | 0.07 | 0.23 | 0.07 | 0.12 | 5% |
+
+**Why the last ones were last.** Shard 2 was the slowest on both days with every quorum intact. It was the busiest, with 512,000 bids, which is 1.3 times the mean.
+Its slowest sampled machine also lost 0.3 to 0.6 of its core to other tenants. It alone cost the calm day about 0.8 s at the unlock and 0.7 s at the amounts.
+
+### What stands in the way
+
+- **The busiest shard.** Everything waits for it twice. Pins would level it, and this run used none.
+- **The calm day's misses** came from 8 of the 58 load hosts, and 81 of the 1,013 were due over 400 ms before the close. The cores have under a tenth idle then. I did not trace why those hosts' bids were the ones.
+- **The tree with machines lost.** From the slowest shard's vote to the result took 0.7 s on the calm day, and 2.4 s with a tenth lost. I suspect waits for a silent sender between shards. It is not traced, since the first shard's logs of those days had been trimmed away.
+- **The log's close** takes 1.1 to 1.3 s for 20 cuts, and 0.5 s for two. The shares go on meanwhile, so it is not yet on the critical path.
+- **A spare is one core doing a day's work after the close.** It fenced its machine 1.4 s after the close and voted at 3.5 s. It then needed 13.9 s of processor time, and got 0.57 of its core.
+  The way out is to make shares only for the heads that the survivors name, which changes what a member vouches for and is not built.
