@@ -146,8 +146,7 @@ final class Day {
 
     /** Adds a bid that is known only from the cut, and whose false link voids the bid at that position. */
     Day withFalseLinkTo(LaneId lane, int place) {
-        ByteBuffer entry = ByteBuffer.wrap(bids(id, 8).bytes()).putLong(Entries.LINK_AT, Link.position(lane, place));
-        add(new LaneId(1, 2), new Sealer(cluster, id).sign(entry.array(), List.of(bidder)), 8);
+        add(new LaneId(1, 2), linkingTo(lane, place), 8);
         amounts.get(lane)[place] = Amounts.UNOPENABLE;
         return this;
     }
@@ -155,9 +154,7 @@ final class Day {
     /** Adds bids that are known only from the cut, whose false links void the first so many of the busy lane. */
     Day withFalseLinks(int count) {
         List<Entries> linking = IntStream.range(0, count)
-                .mapToObj(place ->
-                        ByteBuffer.wrap(bids(id, 8).bytes()).putLong(Entries.LINK_AT, Link.position(BUSY, place)))
-                .map(entry -> new Sealer(cluster, id).sign(entry.array(), List.of(bidder)))
+                .mapToObj(place -> linkingTo(BUSY, place))
                 .toList();
         add(
                 new LaneId(1, 2),
@@ -190,6 +187,12 @@ final class Day {
                 sealer.sign(bids(Digest.ZERO, 3).bytes(), List.of(bidder)),
                 withdrawal(),
                 bids(id, 9)));
+    }
+
+    private Entries linkingTo(LaneId lane, int place) {
+        byte[] entry = bids(id, 8).bytes();
+        ByteBuffer.wrap(entry).putLong(Entries.LINK_AT, Link.position(lane, place));
+        return new Sealer(cluster, id).sign(entry, List.of(bidder));
     }
 
     private Entries withdrawal() {
