@@ -154,6 +154,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [An oracle with no exceptions](oracle-with-no-exceptions.md) | the model of the new manual, what it says of 5.0.0, and what each round of the search found |
 | [A trader's trial of 6.0.0](trader-trial-of-6.md) | what a model tester found through every interface, and two finds that stay as rules |
 | [A trial of going live](trial-of-going-live.md) | keys, capacity changes, documents and the calendar, from the manual |
+| [A week from the manual](trial-of-a-week.md) | the exchange, a firm and a regulator, and then placements, a spare and replaced machines |
 | [A second reading of 6.0.0](second-reading-of-6.md) | the changed tests, and three arguments |
 | [A reading of the speed work](reading-the-speed-work.md) | rolls, the close, direct instructions and the exchange's keys, with three finds |
 | [A trial of direct instructions](trial-of-direct-instructions.md) | puts, reads and awards through every interface, and the record of real clients with puts |
