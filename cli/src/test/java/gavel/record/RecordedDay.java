@@ -12,6 +12,8 @@ import gavel.client.Network;
 import gavel.client.Reader;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Trader;
+import gavel.core.host.Peer;
+import gavel.node.store.DataFolder;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Json;
@@ -120,12 +122,17 @@ final class RecordedDay {
         try (ScratchFolder scratch = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")))) {
             ClusterFolder cluster = ClusterFolder.create(
                     scratch.dir().resolve("cluster"), VALIDATORS, DAY.threshold(), 1, Addresses.loopback());
-            try (Supervisor supervisor =
-                    new Supervisor(cluster, cluster.processes(_ -> true), JvmSizing.flags(VALIDATORS, 200_000))) {
-                supervisor.holdCeremony();
+            Schedule schedule = Schedule.of(seed);
+            List<Peer> processes = new ArrayList<>(cluster.processes(_ -> true));
+            List<String> flags = JvmSizing.flags(VALIDATORS, 200_000);
+            try (Supervisor founders = new Supervisor(cluster, processes, flags)) {
+                founders.holdCeremony();
+            }
+            cluster.placeSpares(Addresses.loopback());
+            schedule.takeover().ifPresent(it -> processes.add(new Peer(it.validator(), DataFolder.NO_SHARD)));
+            try (Supervisor supervisor = new Supervisor(cluster, processes, flags)) {
                 supervisor.start();
                 try (Network network = new Network(cluster.cluster())) {
-                    Schedule schedule = Schedule.of(seed);
                     Fault.write(out.resolve("faults.csv"), schedule.faults());
                     RecordedDay day = new RecordedDay(
                             new Shell(cluster, scratch.dir()),
@@ -153,6 +160,8 @@ final class RecordedDay {
         Trading trading = new Trading(LOTS, auction.closeNs(), clock);
         Workload onlyFaults = new Workload(DAY, List.of(), List.of(), _ -> {}, schedule.faults());
         Future<?> faults = supervisor.follow(DAY, new FaultPlan(onlyFaults, clock, Long.MAX_VALUE, () -> 1), clock);
+        Optional<Spare> spare = schedule.takeover().map(it -> new Spare(shell, it));
+        Future<?> takeover = threads.submit(() -> spare.isPresent() ? spare.get().takeOver(clock) : null);
         CountDownLatch settled = new CountDownLatch(1);
         List<Future<?>> traders = new ArrayList<>();
         for (int i = 0; i < 2 * ACCOUNTS.size(); i++) {
@@ -191,6 +200,10 @@ final class RecordedDay {
                 () -> answer(() -> reader.auction(AUCTION))
                         .filter(AuctionInfo::hasEnded)
                         .isPresent());
+        takeover.get();
+        if (spare.isPresent()) {
+            supervisor.await("the old machine to give way to the spare", spare.get()::hasTakenOver);
+        }
         settled.countDown();
         for (Future<?> trader : traders) {
             trader.get();
