@@ -367,12 +367,12 @@ A second reader found it stricter on invariants, and slightly looser on reach, w
 ## The calendar in a lost quorum
 
 The first draft of `DailyRunFaultsTest.withoutAQuorumItSaysSoAndAfterwardsDoesEachThingOnce` expected `days_unlisted 0` from a command that has never heard a quorum. By design that command does not know, and leaves the metric out.
-The test now demands that it is absent, and that no listing is begun. No second reader has checked this yet.
+The test now demands that it is absent, and that no listing is begun.
 
 ## The oracle and books for one border
 
 Both of the oracle's lots now have a border, so its listings have other ids. `Hearing.isLive` looks at each line of an instruction, which is the same for all but a border's book.
-`Carrying` lets `bid again` go on after a border's book that was to change no waiting bid. [Both changes followed failures](firm.md#a-book-for-one-border) of the new verb. No second reader has checked them yet.
+`Carrying` lets `bid again` go on after a border's book that was to change no waiting bid. [Both changes followed failures](firm.md#a-book-for-one-border) of the new verb.
 
 ## The tests that had given way are back
 
@@ -386,13 +386,13 @@ Both of the oracle's lots now have a border, so its listings have other ids. `He
 
 Three things in the rehearsal changed after a day had failed, and want a second reader.
 
+Two things in the rehearsal changed after a day had failed.
+
 - A command that repeats a withdrawal across the close is rightly told that it is done, if the earlier one counts. The check called that "acknowledged and not revealed". It now takes such an answer for "it stood already", which must be true of the line's last counted row.
 - A cold account's row that goes back to an earlier amount of its line goes by `bid put`. `bid place` stops it by design, and the check called that "passed over".
 - Real processes no longer run under `nice`, after they had been nearly all of two days' misses. That makes their part easier, and their load host's other traders' harder.
 
 ## Takeovers
-
-These want a second reader.
 
 - `ReadWatch` read an open auction's batches from the disk, where the route reads them from memory. It failed for a machine that had fetched a batch and not yet synced it. It now reads what the route reads.
 - `RecoveryTest.aSpareMovesOnTwelveWholeDisksAndNeedsOneMoreAnswer` had a leave that named no machine. It now names the one that it replaces.
@@ -401,3 +401,31 @@ These want a second reader.
 
 The oracle's `ClientStandIns` gained a stand-in for the client's UDP socket, which gives none. Without it a connection on paper opened a real socket and stalled, and most of the oracle's tests failed. So the oracle plays no datagrams.
 The client's `StandbyTest.fourCopiesAreAllEvenIfNoneIsAnswered` lost its mark, unchanged, since a busy cluster's notices may now take longer.
+
+## A second reader, for all changes since b7aea572
+
+A model that wrote none of them read every removed or changed line of a test, of the rehearsal's checks and of the simulator's. No test was deleted, and none had a limit or a seed changed. These were loosened after a failure:
+
+| change | verdict |
+| --- | --- |
+| `Doubts`: a cold command's "done" with no receipt and no row counts as "it stood already" | **Looser, and wider than its cause.** It covers any cold row at any time, and not only a withdrawal that was repeated across the close. The line's last counted row must still say the same, so it can hide a lost entry only if that changed nothing. A row with a rank is judged as before |
+| `Commands.goesBack`: such rows go by `bid put` | **A changed workload.** The old one was wrong, since the manual has `bid place` stop there. The rows are still judged, but they skip the reads of a checked command, so cold commands' misses and waits before and after 238dcc7f are not quite comparable |
+| the oracle's `Carrying` | **Looser, and the manual was changed to match the client.** It applies only to a border's book, and only where that was to change no waiting bid, so no bid is placed that the trader had overridden. The model is not independent of the client there |
+| the oracle's `Hearing.isLive` | a fault of the new verb's model. It is the same for every other instruction |
+| the simulator's administrators mend a full disk, and restart a spare that shared its address | **Looser on progress alone.** So no simulated day shows that a handover ends while the old disk is full, or that two processes at one address sort themselves out. Neither is promised. The day's end also renews the leave of a superseded spare, which is why no day could show a leave displacing a live machine |
+| `ReadWatch` | as strict. `OwnEntryRoute` does read `heldBatches` from memory |
+| `DailyRunFaultsTest` | as strict. The first draft wanted a figure that the command cannot know |
+
+The rest:
+
+| change | verdict |
+| --- | --- |
+| `Nemesis` heals every honest machine where several spares refill | looser on those new days alone, as the rule of 12 whole disks requires |
+| `Eavesdropper` takes any of a validator's machines' clocks | as strict, since secrecy counts validators |
+| `Verdict` with a slice missing | It no longer blames winners and sums that it cannot judge, and the day still fails. `SeveralDaysTest` is stricter |
+| `Timeline` counts spares | Results are due as if the spares came at once, which is stricter. For the same reason it would not notice a result that came before they had |
+| `ApiTest` leaves out the new `placement` reply | **A gap:** no test holds that reply to its schema |
+| `ShardRelayTest` | stricter. It pins two failures before the relay turns to another validator |
+| `StandbyTest`, `ClientPolicyTest`, `SlowQuorumTest`, `RehearsalTest` | stricter. `alsoWithColdCommands` fails on starved cores and is unmarked. The starved survivors' timing was chosen after the first form was lost, so it is a new test |
+| `RecoveryTest` | as strict. Its first form passed only because a leave displaced any machine |
+| the others | new signatures, or added cases |

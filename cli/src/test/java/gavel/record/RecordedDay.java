@@ -161,7 +161,8 @@ final class RecordedDay {
         Workload onlyFaults = new Workload(DAY, List.of(), List.of(), _ -> {}, schedule.faults());
         Future<?> faults = supervisor.follow(DAY, new FaultPlan(onlyFaults, clock, Long.MAX_VALUE, () -> 1), clock);
         Optional<Spare> spare = schedule.takeover().map(it -> new Spare(shell, it));
-        Future<?> takeover = threads.submit(() -> spare.isPresent() ? spare.get().takeOver(clock) : null);
+        Future<?> takeover =
+                threads.submit(() -> spare.isPresent() ? spare.get().takeOver(clock) : null);
         CountDownLatch settled = new CountDownLatch(1);
         List<Future<?>> traders = new ArrayList<>();
         for (int i = 0; i < 2 * ACCOUNTS.size(); i++) {

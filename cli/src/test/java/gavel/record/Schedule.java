@@ -57,7 +57,9 @@ record Schedule(List<Fault> faults, Optional<Takeover> takeover, long quorumMs) 
 
         Turn without(int validator) {
             return new Turn(
-                    episode, atMs, victims.stream().filter(it -> it != validator).toList());
+                    episode,
+                    atMs,
+                    victims.stream().filter(it -> it != validator).toList());
         }
     }
 
@@ -99,9 +101,7 @@ record Schedule(List<Fault> faults, Optional<Takeover> takeover, long quorumMs) 
         for (Turn turn : turns) {
             for (Action action : turn.episode.actions) {
                 // These are the old machine's alone, so that the spare can act.
-                boolean sparesTheSpare = takeover.isPresent()
-                        && action == PAUSE
-                        && turn.atMs == takeover.get().atMs;
+                boolean sparesTheSpare = takeover.isPresent() && action == PAUSE && turn.atMs == takeover.get().atMs;
                 faults.add(new Fault(
                         action == turn.episode.actions.getFirst() ? turn.atMs : turn.atMs + turn.episode.forMs,
                         action,

@@ -36,8 +36,10 @@ record Spare(Shell shell, Takeover takeover) {
     boolean hasTakenOver() {
         Cluster cluster = shell.cluster().cluster();
         Peer peer = new Peer(takeover.validator(), 0);
-        Roster.Endpoint old = cluster.roster().member(peer.validator()).endpoints().getFirst();
-        Optional<Health> spare = Probe.health(cluster, peer, shell.cluster().spares().get(peer.validator() - 1));
+        Roster.Endpoint old =
+                cluster.roster().member(peer.validator()).endpoints().getFirst();
+        Optional<Health> spare =
+                Probe.health(cluster, peer, shell.cluster().spares().get(peer.validator() - 1));
         return spare.filter(Health::active).isPresent()
                 && Probe.health(cluster, peer, old)
                         .filter(it -> !it.active() && it.superseded().orElse(false))

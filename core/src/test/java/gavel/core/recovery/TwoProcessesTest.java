@@ -82,6 +82,20 @@ class TwoProcessesTest {
         return host.take(Tell.class);
     }
 
+    /** Its move reached the peers and not its own disk, and it has started again. */
+    @Test
+    void aSuccessorThatHearsOfItsOwnMoveStillWaitsForTheRunningMachine() {
+        whereabouts.learn(List.of(move(1, "running")));
+        Recovery.takeOver(host, Leave.of(Takeover.RUNNING, whereabouts.moves(), self.peer()));
+        host.runMs(0);
+        Recovery recovery = start();
+        whereabouts.learn(List.of(Move.sign(self.cluster(), 1, 0, 2, host.address(), self.identity())));
+        answer(recovery);
+        host.runMs(1_000);
+
+        assertThat(host.take(Ask.class)).isNotEmpty().allMatch(ask -> ask.boot().isEmpty());
+    }
+
     private Move move(int count, String machine) {
         return Move.sign(self.cluster(), 1, 0, count, Address.of(new Roster.Endpoint(machine, 1, 2)), self.identity());
     }
