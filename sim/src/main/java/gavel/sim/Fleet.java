@@ -105,6 +105,10 @@ final class Fleet implements Machine.Operator {
         fileOfAddedShards = placed;
     }
 
+    Cluster clusterFile(int shard) {
+        return shard < keys.cluster().shards() ? keys.cluster() : fileOfAddedShards;
+    }
+
     List<Machine> all() {
         return machines;
     }
@@ -219,11 +223,7 @@ final class Fleet implements Machine.Operator {
         boolean honest = witness.isHonest(machine);
         plot.lies().getOrDefault(peer.validator(), List.of()).forEach(liar::adopt);
         Validator validator = new Validator(
-                peer.shard() < keys.cluster().shards() ? keys.cluster() : fileOfAddedShards,
-                peer,
-                identity,
-                keys.share(peer.validator()),
-                honest ? host : liar);
+                clusterFile(peer.shard()), peer, identity, keys.share(peer.validator()), honest ? host : liar);
         if (!honest) {
             liars.put(machine, liar);
             liar.join(cabal, validator::onMessage);

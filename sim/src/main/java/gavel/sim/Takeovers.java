@@ -200,7 +200,7 @@ final class Takeovers {
     private void allow(Machine spare, Takeover takeover) {
         agenda.tell(() -> spare + " takes over from a machine that is " + takeover);
         // An administrator asks the machines that are up, and so may miss a move that is under way.
-        Moves known = new Moves(keys.cluster());
+        Moves known = new Moves(fleet.clusterFile(spare.peer().shard()));
         fleet.inShard(spare.peer().shard())
                 .forEach(machine -> machine.validator()
                         .ifPresent(it -> known.learn(it.moves().all())));
