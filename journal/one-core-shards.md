@@ -98,6 +98,27 @@ By the samples its opening and filing got about a third of its core. By the code
 
 None of the three has been timed with a late member. Making shares on seven peers' word of the heads would skip the filing too. It changes what a member vouches for, and was not built.
 
+## On 500 machines
+
+Twenty shards at 3a833f4d, one run each. 4.0.0's calm day at this load had missed 5,446, with 1,539 ms and 10.1 s.
+
+| | missed | rush wait, ms | results, s |
+| --- | --- | --- | --- |
+| calm | 1,013 | 975 | 6.0 |
+| a tenth lost | 129 | 763 | 9.0 |
+| eight of one shard gone | | | 31.4 |
+
+**Every target is missed.** On the calm day the median shard was held at 2.5 s and voted at 4.4. Shard 2 was held at 3.5 s and voted at 5.3, so one slow shard cost about a second on each side of the unlock.
+The shards knew their own heads only at 0.9 s and the close entry at 1.25, although their cuts were attested at 0.2. That wait for the log is not traced, and is the next thing to look at.
+On the third day the spare had its heads at 21 s, after 9.5 core-seconds on half of its core.
+
+## What the simulator found
+
+Seeds 570001 to 571435 ran at 9d3df4ef, and 27 failed. In 25, the simulator threw at a shard that the auction lacked. That check has been mended, and the one seed of those that I replayed now passes.
+
+- **571305** broke `receipts-are-revealed`, after a takeover from a running machine, a full disk and two restarts. It passes since the later fixes to takeovers, but I have not shown that they are why.
+- **571220** still failed at fc163fdb. After the healing every process had all its combinations. The log went through about five views a second with no proposal, while one order was submitted thousands of times a second. The day has six liars and a change of placement.
+
 ## What did not help, or was not built
 
 | idea | outcome |
