@@ -57,12 +57,14 @@ the urgent orders that V holds, which the spare has only once a peer offers them
 
 ## What the simulator found
 
-All four were in the handover from a running machine, or before a spare's move. None broke A to G.
+All were in the handover from a running machine, or before a spare's move. None broke A to G.
 
 - A start forgives a promised batch once 13 peers say that they lack it. With 6 liars that holds only if the old disk is counted as lost, so a handover left a batch on too few disks. What the old machine promised now stays owed.
 - The same, after the new machine restarted and forgot which those were. It now asks the old one at each start until it has them.
 - A new machine waited for batches, and in another day for a block, that only the old one had among the living, which needs a cluster that tolerates no liar. It now fetches from that one too.
 - A spare that had its first answers early never learned that the peers it lacked had moved, since gossip goes only to machines that run a process. It now asks everyone until it has moved.
+- A cancelled auction was copied by the certificates of 13 peers, which is again enough only if the old disk counts as lost. A quorum could then hide an entry of it from its owner. The old machine's certificates are now needed too.
+- A move that peers had heard of was lost from its own disk. After a restart the machine took itself for the old one, and voted without that one's memory, so a bid with a receipt could have been cut off (seed 571305 at 9d3df4ef). The leave now names the old machine from the start.
 
 One day (seed 30094 at 371af45e) broke `reads-have-every-receipt` by a fault of the check. It read a new machine's batches from a slow disk, where the route reads them from memory.
 
@@ -84,8 +86,9 @@ The target is a result within 30 s when 8 or 9 of 21 go 1 s before the close, wi
 | 4 validators and their spares on four busy cores, 347,000 bids, 0a395107 | 0.3 s | 0.9 s | 4.4 s, after 4.7 core-seconds | 5.8 s |
 | two shards on one-core machines, 9 gone, 03201724: the quicker spare | 1.3 s | 3.4 s | 11.4 s, after 4.9 core-seconds | 51 s |
 | the same run's other spare, on a machine a third as fast | 1.3 s | 4.3 s | 34.4 s, after 15.2 core-seconds | 51 s |
+| 20 shards on 500 one-core machines, 8 gone, 3a833f4d. The spare got half its core | | 3.5 s | 21 s, after 9.5 core-seconds | 31.4 s |
 
-Each is one run, and nothing was lost in either. The second misses the target.
+Each is one run, and nothing was lost in any. Both runs on separate machines miss the target.
 
 - The first run's profile is flat. Of 229 samples until the batches, hashing them has 28, storing and indexing 22, the book 44, the heads 27 and shares 29. Compilations of over 0.1 s took 2 s beside that, since the warm-up does not practise a refill.
 - The roofline is about 5 µs an entry, or 2 core-seconds: 1 to receive and store, 1 to hash, and 2 to 3 to [file](restarts.md). The spare takes 13.

@@ -476,6 +476,7 @@ public final class Validator {
         if (recovery.isTakingOver()
                 && self.active()
                 && !recovery.refilling()
+                && cancelled.isIdle()
                 && runs.values().stream()
                         .allMatch(run -> run.lanes().inheritance().holdsAllVotedFor())) {
             recovery.tookOver();

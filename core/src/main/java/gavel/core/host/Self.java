@@ -34,6 +34,7 @@ public final class Self {
     private Boots boots;
     private boolean active;
     private boolean retired;
+    private boolean needsFormer;
     private Optional<Address> former = Optional.empty();
 
     public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
@@ -196,12 +197,18 @@ public final class Self {
         return holders;
     }
 
+    /** Whether it takes over from a machine that still runs, so that no quorum of peers can stand in for that one's word. */
+    public boolean needsFormer() {
+        return needsFormer;
+    }
+
     public Optional<Address> former() {
         return former;
     }
 
     /** For recovery alone. */
-    public void hearFormer(Address address) {
+    public void hearFormer(Address address, boolean isNeeded) {
+        needsFormer = isNeeded;
         former = Optional.of(address);
     }
 

@@ -1,5 +1,6 @@
 package gavel.core.recovery;
 
+import gavel.core.message.HoldingsMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -14,6 +15,7 @@ public final class Copying {
 
     public static boolean asks(Message message) {
         return message instanceof LaneMessage.Fetch
+                || message instanceof HoldingsMessage.AskLastTips
                 || message instanceof LogMessage.FetchBlocks
                 || message instanceof LogMessage.FetchHistory
                 || message instanceof LogMessage.FetchPage
@@ -22,6 +24,7 @@ public final class Copying {
 
     public static boolean gives(Message message) {
         return message instanceof LaneMessage.Batches
+                || message instanceof HoldingsMessage.LastTips
                 || message instanceof LogMessage.Blocks
                 || message instanceof LogMessage.OfferSnapshot
                 || message instanceof LogMessage.SnapshotPage

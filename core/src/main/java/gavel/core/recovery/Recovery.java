@@ -251,7 +251,7 @@ public final class Recovery {
     private void hear(int sender, Address at, Tell tell) {
         boolean isFormer = sender == self.validator() && succession.former().equals(Optional.of(at));
         if (isFormer) {
-            self.hearFormer(at);
+            self.hearFormer(at, succession.waitsForFormer());
         }
         if (heard
                 || !tell.nonce().equals(question.nonce())

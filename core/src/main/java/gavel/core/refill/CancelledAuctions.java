@@ -154,11 +154,13 @@ public final class CancelledAuctions {
     }
 
     public void onAsk(int sender, Digest auction) {
+        // A machine that has handed over follows the log no more, and its disk is final.
         if (serving.get(sender)
-                || log.ledger()
-                        .ended(auction)
-                        .filter(ended -> ended.stage() == Stage.CANCELLED)
-                        .isEmpty()) {
+                || (sender != self.validator()
+                        && log.ledger()
+                                .ended(auction)
+                                .filter(ended -> ended.stage() == Stage.CANCELLED)
+                                .isEmpty())) {
             return;
         }
         serving.set(sender);
@@ -274,7 +276,7 @@ public final class CancelledAuctions {
     private boolean isWorthFetching(Work work, boolean outOfPatience) {
         CancelledCopy copy = work.copy;
         if (!work.isEarlier()) {
-            return copy.told() >= enough();
+            return copy.told() >= enough() && !copy.lacksFormersWord();
         }
         return work.owed
                 ? outOfPatience || (haveEnoughAnswered(copy) && copy.haveAllTheLivingAnswered())

@@ -43,7 +43,12 @@ final class CancelledCopy {
 
     /** How many peers have shown their certificates. */
     int told() {
-        return told.cardinality();
+        return told.cardinality() - (told.get(self.validator()) ? 1 : 0);
+    }
+
+    /** Its certificates may be the only ones that an honest disk in reach has. */
+    boolean lacksFormersWord() {
+        return self.needsFormer() && !told.get(self.validator()) && !archivedBy.get(self.validator());
     }
 
     /** For how many of those the disk has every batch. */
@@ -52,7 +57,7 @@ final class CancelledCopy {
     }
 
     int archivedBy() {
-        return archivedBy.cardinality();
+        return archivedBy.cardinality() - (archivedBy.get(self.validator()) ? 1 : 0);
     }
 
     boolean haveAllTheLivingAnswered() {
@@ -72,9 +77,10 @@ final class CancelledCopy {
     void ask() {
         self.host()
                 .send(
-                        self.others().stream()
-                                .filter(peer -> !told.get(peer.validator()))
-                                .toList(),
+                        (self.needsFormer() ? self.holders() : self.others())
+                                .stream()
+                                        .filter(peer -> !told.get(peer.validator()))
+                                        .toList(),
                         new AskLastTips(auction));
     }
 
