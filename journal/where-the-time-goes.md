@@ -175,6 +175,39 @@ I had expected the second set of connections to explain much of the earlier real
 
 Desks are now quiet around a close, rolls no longer queue behind the opening, and a cold command reads once. What does the real day miss now, calm and with 7 silent, and what fills the last seconds?
 
+One run each at 3bb8cc3c, with AVX-512. Three validators had about two cores stolen, and two of those were among the 14 survivors.
+
+| real day | calm | 7 silent |
+| --- | --- | --- |
+| timely bids missed; passed over | 96; 22 | **15,474**; 180 |
+| rush wait, ms | 2,402 | 5,341 |
+| the cut is logged: half; 90%; the last, ms | 632; 692; 1,060 | 2,983; 3,404; 3,734 |
+| all shares are combined | 2,091; 2,107; 2,493 | 13,914; 13,957; 13,962 |
+| the result is served | 2,863; 2,891; 2,967 | 15,850; 15,898; 16,139 |
+| the median validator in the last second: computing; kernel; stolen; idle | 1.99; 1.10; 0.24; 0.53 | 1.78; 1.25; 0.48; 0.30 |
+| its segments and new connections a second | 53,700; 111 | 63,900; 400 |
+
+The calm day had improved thirtyfold, and the other collapsed. Every receipt waited for the two starved survivors, and clients answered with dials and copies. After the close failed roll calls were worked out again and again,
+and readers searched quorums, which left the opening 0.39 of a core for 11 s.
+
 ## The sixth question
 
 Lone bids now travel as datagrams, and a validator that lags gets few handshakes. Does that free the tunnels, and does the day with 7 silent still collapse?
+
+One run each at ba36d3ee, with AVX-512. **No machine was starved this time,** so the day with 7 silent does not show that the collapse is mended.
+
+| real day | calm | 7 silent |
+| --- | --- | --- |
+| timely bids missed; of those, by real processes | 14; 14 | 31; 21 |
+| rush wait, ms | 765 | 1,021 |
+| the cut is logged: half; 90%; the last, ms | 186; 191; 209 | 459; 468; 473 |
+| all shares are combined | 818; 832; 839 | 2,040; 2,053; 2,063 |
+| the result is served | 1,544; 1,594; 1,678 | 2,833; 2,847; 2,849 |
+| the median validator in the last second: computing; kernel; stolen; idle | 2.15; 1.08; 0.07; 0.66 | 1.90; 1.19; 0.09; 0.79 |
+| of which the tunnel, and shares made ahead | 0.76; 0.78 | 0.85; 0.36 |
+
+The tunnel took 0.84 of a core in the run before, so datagrams saved about a tenth of it, far less than their count of packets had suggested.
+
+## The seventh question
+
+One run says little when machines differ so much. What do three calm real days and three with 7 silent give, in turn on one group of machines, with a new seed?
