@@ -77,5 +77,5 @@ If its shard is gone and switched off, that first roll has to time out, which ta
 `PlacementTest` takes real processes from 1 shard to 3, to 2 and to 3 again, with traders that keep the first cluster file. It postpones an auction across the first change, and audits the days before the last as one chain.
 `placement.test.ts` does the growth for the TypeScript client. Adding a shard again is not in the simulator.
 
-Only 71 simulated days with a placement have run on the final code: seeds 70,000 to 70,015 and 70,100 to 70,154. All held, and thousands more are owed. Earlier runs found two faults of the simulator itself.
+Only 723 simulated days with a placement have run on the final code: seeds 70,000 to 70,015 and 70,100 to 70,806. All held, and thousands more are owed. Earlier runs found two faults of the simulator itself.
 Its watcher threw when a liar named an auction that its shard lacked, and its administrator could not verify moves in an added shard. Three planted bugs show that the checks can fail.
