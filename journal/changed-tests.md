@@ -429,3 +429,17 @@ The rest:
 | `StandbyTest`, `ClientPolicyTest`, `SlowQuorumTest`, `RehearsalTest` | stricter. `alsoWithColdCommands` fails on starved cores and is unmarked. The starved survivors' timing was chosen after the first form was lost, so it is a new test |
 | `RecoveryTest` | as strict. Its first form passed only because a leave displaced any machine |
 | the others | new signatures, or added cases |
+
+## A third reader, for the last changes
+
+A model that wrote none of them read these at 116ae682, and ran none.
+
+| change | verdict |
+| --- | --- |
+| `StaleAnswersTest` exempts `/api/firm` | as strict. The route gives the desk's users and its own log, and asks no validator |
+| two Python tests cancel their auctions at the end | as strict. No assertion changed, and the module had passed the documented limit of 8 unsettled auctions. If either fails earlier it leaves its auction, and a later test may fail too |
+| `FirmTest` expects "put and withdraw" | stricter. That call has a bid and a withdrawal, so the old "put" pinned a misleading entry. `FormTest` has all three cases |
+| the oracle's stand-in gives no UDP port | as strict on what it checked before. **A gap:** neither the oracle nor the simulator plays datagrams, which are now a lone bid's usual path. They rest on `DatagramsTest`, `FramedConnectionTest` and real clusters |
+| `FollowingHandoversTest` | stricter. It gained two commands, and the product was mended to pass |
+| `WorkloadTest` | unchanged since b7aea572. Its last two changes added cases, and made its written day a real one. `VanishingTenthTest`, beside it, keeps its case and gains two |
+| real processes run without `nice` | **An easier workload, changed after misses.** No check is looser, and a user's command has no `nice` either. But those processes' misses and waits before and after 9197ccae are not comparable, and the same commit made commands quicker, so neither gain is known alone |

@@ -145,3 +145,27 @@ Why it is worse with datagrams is not traced. The JDK's AES-GCM is loaded and in
 
 The fourfold day and books of 10,000 rows were not worked on. The fourfold day's connections are shared, so datagrams do nothing for it. The last second's median is 132 ms, and 88 when waves end 10 s before the close,
 so a rush wait of 150 ms needs shorter ticks, and not fewer packets.
+
+## A second reading
+
+A model that wrote none of it read the path at 116ae682. It found no leak, no lost data and no wrong answer, and two ways to cost a validator time. Neither of those was tried on a running cluster.
+
+| question | verdict |
+| --- | --- |
+| keys and nonces | Sound. Each `Link` draws a new key, a reconnection makes a new `Link`, and the nonce has the direction and a 64-bit count. Each end seals on one thread at a time, also while a connection moves between loops. A client that offers one key twice exposes only its own traffic |
+| replay | Dropped by the count, and again by the request's id. A datagram that is sent back fails on its direction. The window is one, so a datagram that another has overtaken is lost |
+| forgery, and false receipts or refusals | The key travels inside pinned TLS, and replies then pass the stream's own checks. A request that a pong settles fails as "may have arrived", so a loss cannot become a refusal. The stream is in order, so a pong cannot overtake a standby's 204 |
+| what an eavesdropper learns | A token and a count for each connection, and each frame's exact length. The addresses and TLS's unpadded records already gave about as much. It is now plainer which packets are bids. With the token and a forged address it can fill that connection's queue of 64 |
+| sizes and counts | None depends on a price. An entry has one size, and the choice between datagram and stream looks at lengths, timings and what is awaited |
+| reflection | Nothing answers a stranger, and replies go only to the stream's address, or its /64. But they go to any port there, so they can reach a neighbour behind the same NAT |
+| amplification | **A probe of 44 bytes gets an echo of 2,843, as often as a known connection asks, and no budget counts it.** With the IP and UDP heads that is 40 to 1, so 25 Mbit/s can ask for 1 Gbit/s. The echoes also share one socket with everyone's receipts, which are dropped when it is full. So "it passes by no budget" above does not hold for probes |
+| what a stranger can spend | One read and one look-up in a map for each datagram, and no decryption. **But that happens on a loop that carries bids, outside the strangers' turns, and all senders share one receive buffer.** A flood can so drop honest bids, each of which then waits for its timer, until a ping moves its link to the stream |
+| the documents | The manual and the changelog tell of the UDP port, and the systemd unit allows it as it stands. None says that Linux caps the 4 MiB buffer at `net.core.rmem_max` |
+
+The smallest mend for the echo is to pad the probe to the longest request's body, 1,024 bytes, and to answer no shorter one. That is under 3 to 1, and it also proves the path for a full request.
+
+Two later commits were read with it.
+
+- **315f14e0,** in which the dialler says hello first, is sound. An earlier release still gets an answer that names the protocol. A shard that no order has added is told only "it closed the connection during the handshake".
+  If the order arrives between the acceptor's two looks at `knowsShard`, it sends no hello, and that one dial fails.
+- **5a27cf4f,** which asks again after a move, is sound. A new round starts with no answers, so none counts twice, and a liar that keeps moving can cause five rounds at most. It helps only if some validator tells of the move.
