@@ -68,6 +68,9 @@ All were in the handover from a running machine, or before a spare's move. None 
 
 One day (seed 30094 at 371af45e) broke `reads-have-every-receipt` by a fault of the check. It read a new machine's batches from a slow disk, where the route reads them from memory.
 
+At 3a833f4d, 1,900 new days of every kind and 800 with takeovers passed. The cancelled auction showed after that, in another sweep. On 61358d64 only 100 new days with takeovers have run.
+Nearly every find was in the handover from a running machine, so trust H less than the rest.
+
 ## What a second reading found
 
 Another reader found the argument sound, and four places where the code was not the argument. Over 7,000 simulated days had shown none of them. `TwoProcessesTest` has the first two.
