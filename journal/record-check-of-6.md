@@ -58,3 +58,42 @@ These ran on c3fb11d1, after the last change to the product, on 16 of the 32 cor
 
 The failed record lacked every row of one lot and no other, though all seven validators priced that lot, its winner was charged, and the audit passed. The recorder had let `Reader.rows`, which calls its sink from several threads, fill a plain list.
 The race is inferred, and was not reproduced. A second model reader checked that the reader cannot finish without a lot's rows, and that the fix left the checks as they were.
+
+## With takeovers
+
+A model that wrote none of the takeovers added them to seeds 4 to 7. The spare takes the wiped disk's place in the fault model. A day fails unless it ends with the spare voting, and the old machine running and superseded.
+
+| seed | the takeover | at the close | receipts | result after the quorum | outcome |
+| --- | --- | --- | --- | --- | --- |
+| 2 | none | all killed | 2,891 | 11.8 s | no breach |
+| 3 | none | a split | 3,420 | 3.0 s | no breach |
+| 4 | `replace --gone` for a paused machine, which wakes after 16 s | 2 killed | 5,750 | 1.0 s | no breach |
+| 5 | a fence that confirms a machine which is only paused | 3 paused | 2,089 | 7.6 s after the close | no breach |
+| 6 | `replace` from a running machine | all killed | 3,045 | 27.9 s | no breach |
+| 7 | as in 4, and the old machine wakes 0.5 s before the split | a split | 5,523 | 0.8 s | no breach |
+
+These ran on 393d85c4, two at a time on 32 cores at a load of about 100 to 160. That is before 61358d64, which changes how a handover copies a cancelled auction. No recorded day cancels one.
+
+Thirteen earlier days ran on earlier commits, most of them on four shared cores. All but three had under 1,000 counted bids, and none broke a promise about bids, winners or money. These did fail:
+
+- **Seed 6 missed the 30 s three times,** with 32.4, 32.8 and 34.3 s. The checker counts from the command that starts the validators. The starved JVMs took about 20 s or more to listen, and each result came about 8 s after a quorum was voting. The limit was not changed. The pass above is its fourth try, and is close.
+- **Seed 5's first result came "too early".** The schedule expected the quorum only when the paused machines woke, and the spare had brought it back. The schedule was wrong, and now counts the 30 s from the close, which is stricter. No second reader has checked that.
+- **One try of seed 7 gave no record.** At idle priority `replace --gone` started so late that the old machine had woken, and rightly refused.
+
+No recorded day has liars, two spares, several shards, a placement, or a spare at the old machine's address. A rehearsal's split drops messages by validator, so it cannot part an old machine from its spare.
+
+## Other changes that the same reader checked
+
+This was by reading, with no new tests. It found no wrong answer and no leak.
+
+| change | why it holds |
+| --- | --- |
+| seconded tallies | Eleven equal digests include five honest ones, and the statement has a domain of its own. No tally is stored, so the new statement breaks no old data |
+| checks that give way, and shares that are asked again | They change when work is done. Whose word is taken, and when a share may leave, are as before |
+| repeated rounds of a roll | A signer resends only what it signed for that call, with the tips and time that it noted when the call came |
+| shared extracts and proofs of a delay | A leaf names its asker's key, so a roll with no heights cannot answer a keyed question. A proof only keeps a reader waiting, for up to 10 s past its time |
+| settled auctions in a push | A signer counts the whole cut or leaves the auction out, and a client takes a missing holding for unknown |
+| a cold command that reads once | Its extract was still asked for after the command was given |
+| placements | An order has a block to itself, so a leader cannot slip one past the voters' consent behind another command |
+
+The rule for one pool of room was reverted before it could be read.

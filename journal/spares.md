@@ -80,6 +80,9 @@ Another reader found the argument sound, and four places where the code was not 
 - Two successors could both have one running machine's memory, and a successor could pass on an empty one.
 - A superseded process went on answering reads from its frozen ledger.
 
+That reader then read the fixes, and found that they close all four. It found no history within the bound that loses a receipt, forks the log, redirects anyone, or starts a takeover on silence alone.
+Four liars can let a third spare in, which G allows for. The first two findings were shown by tests, and the other two by reading.
+
 ## From the fence to the result
 
 The target is a result within 30 s when 8 or 9 of 21 go 1 s before the close, with 375,000 bids in the shard. With exactly 14 left, everything waits for the slowest spare, which must fetch and file the whole day before it makes a share.
