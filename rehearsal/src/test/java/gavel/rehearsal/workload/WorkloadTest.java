@@ -155,9 +155,9 @@ class WorkloadTest {
             bids.csv     | at_ms,account,lot,amount,deposit,line;-1,x,a,,0,          | amount must be a whole number
             bids.csv     | at_ms,account,lot,amount,deposit,line,flaw;-1,x,a,,,1,unopenable | which has no ciphertext
             faults.csv   | at_ms,action,validators,value;0,kill,5,       | validators must be from 1 to 4
-            faults.csv   | at_ms,action,validators,shards;0,pause,1,2    | shards must be empty, except in a kill or a silence
+            faults.csv   | at_ms,action,validators,shards;0,pause,1,2    | shards must be empty, except in a kill, a fence or a silence
             faults.csv   | at_ms,action,validators,shards;0,kill,1,-2    | shards must be numbers from 0
-            faults.csv   | at_ms,action,validators,value;0,melt,1,       | action must be one of kill, start
+            faults.csv   | at_ms,action,validators,value;0,melt,1,       | action must be one of kill, fence, start
             faults.csv   | at_ms,action,validators,value;0,slow,1,0      | value must be from 1 to 100
             faults.csv   | at_ms,action,validators,value;0,lie,leader,bad_blind | validators must be numbers, because
             """)
