@@ -162,7 +162,7 @@ A model that wrote none of it read the path at 116ae682. It found no leak, no lo
 | what a stranger can spend | One read and one look-up in a map for each datagram, and no decryption. **But that happens on a loop that carries bids, outside the strangers' turns, and all senders share one receive buffer.** A flood can so drop honest bids, each of which then waits for its timer, until a ping moves its link to the stream |
 | the documents | The manual and the changelog tell of the UDP port, and the systemd unit allows it as it stands. None says that Linux caps the 4 MiB buffer at `net.core.rmem_max` |
 
-The smallest mend for the echo is to pad the probe to the longest request's body, 1,024 bytes, and to answer no shorter one. That is under 3 to 1, and it also proves the path for a full request.
+The probe has since been padded to the longest request's body, 1,024 bytes, and no shorter one is answered. That is under 3 to 1, and it also proves the path for a full request.
 
 Two later commits were read with it.
 

@@ -21,6 +21,9 @@ public final class DatagramKey {
     /** A receipt of 14 acks is longer than Ethernet's packets, so a reply may take two fragments. */
     public static final int MOST_REPLY_BYTES = 2_800;
 
+    /** Two entries. A probe is as long, so that its echo is under three times what it cost. */
+    public static final int MOST_BODY_BYTES = 1_024;
+
     static final int HEAD_BYTES = 2 * Long.BYTES;
 
     private static final int TAG_BYTES = 16;

@@ -14,9 +14,6 @@ import java.util.function.Consumer;
  * See journal/datagrams.md.
  */
 final class SentDatagrams {
-    /** Two entries. */
-    private static final int MOST_BODY_BYTES = 1_024;
-
     /** A busier connection's frames share packets and acknowledgments anyway. */
     private static final int MOST_AWAITED = 8;
 
@@ -61,8 +58,10 @@ final class SentDatagrams {
 
     /** Returns false if it must go on the stream, where so many requests are {@code awaited}. */
     boolean send(int id, byte[] head, byte[] body, int awaited) {
-        boolean fits =
-                works && body.length <= MOST_BODY_BYTES && awaited <= MOST_AWAITED && unsettled.size() < MOST_UNSETTLED;
+        boolean fits = works
+                && body.length <= DatagramKey.MOST_BODY_BYTES
+                && awaited <= MOST_AWAITED
+                && unsettled.size() < MOST_UNSETTLED;
         if (fits) {
             unsettled.add(id);
             port.send(key.seal(head, body), address);
@@ -98,9 +97,10 @@ final class SentDatagrams {
     private void probe() {
         if (isKnown && !works && probes < MOST_PROBES) {
             probes++;
+            byte[] padding = new byte[DatagramKey.MOST_BODY_BYTES];
             byte[] head =
-                    new Frames.RequestHead(Frames.PROBE_ID, Frames.NO_BODY, Frames.PING, Optional.empty()).bytes();
-            port.send(key.seal(head, new byte[0]), address);
+                    new Frames.RequestHead(Frames.PROBE_ID, padding.length, Frames.PING, Optional.empty()).bytes();
+            port.send(key.seal(head, padding), address);
         }
     }
 }

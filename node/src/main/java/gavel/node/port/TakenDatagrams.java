@@ -100,7 +100,9 @@ final class TakenDatagrams {
                     .filter(it -> Math.max(0, it.bodyBytes()) == frame.readableBytes())
                     .orElseThrow(() -> new ProtocolException("a datagram is not one request"));
             if (head.path().equals(Frames.PING)) {
-                send(new Frames.ReplyHead(Frames.PROBE_ID, ECHO.length, 200, false).bytes(), ECHO);
+                if (head.bodyBytes() >= DatagramKey.MOST_BODY_BYTES) {
+                    send(new Frames.ReplyHead(Frames.PROBE_ID, ECHO.length, 200, false).bytes(), ECHO);
+                }
             } else if (head.id() > lastId) {
                 lastId = head.id();
                 underWay.add(head.id());

@@ -118,6 +118,8 @@ class FramedConnectionTest {
             send(udp, changed);
             send(udp, Arrays.copyOf(request.apply(8), 20));
             send(udp, new byte[3]);
+            // Its echo would be 65 times as long.
+            send(udp, key.seal(head(Frames.PROBE_ID, Frames.PING, Frames.NO_BODY), new byte[0]));
             byte[] sound = request.apply(9);
             send(udp, sound);
             send(udp, sound);
