@@ -211,3 +211,25 @@ The tunnel took 0.84 of a core in the run before, so datagrams saved about a ten
 ## The seventh question
 
 One run says little when machines differ so much. What do three calm real days and three with 7 silent give, in turn on one group of machines, with a new seed?
+
+These machines had **only AVX2**, and lost little time to other tenants. [Performance](../docs/performance.md#the-real-day) has the six days at ac23b1f9. The first two were sampled.
+
+| | calm | 7 silent | the limit, as counted above |
+| --- | --- | --- | --- |
+| the cut is logged: half; 90%; the last, ms | 294; 320; 320 | 551; 589; 589 | |
+| all shares are combined | 2,379; 2,383; 2,383 | 4,432; 4,449; 4,449 | |
+| the heads are open | 2,977; 3,051; 3,051 | 5,610; 5,614; 5,614 | |
+| the result is served | 3,227; 3,264; 3,264 | 5,880; 5,935; 5,935 | about 500 with AVX-512, and 800 without |
+| the last second: computing; kernel; stolen; idle | 2.21; 1.07; 0.09; 0.62 | 1.88; 1.24; 0.32; 0.53 | |
+| of which the tunnel, and the disk's busy time | 0.84; 15% | 0.94; 15% | |
+| until the shares are combined: computing; kernel; stolen; idle | 2.77; 0.72; 0.23; 0.23 | 2.64; 0.82; 0.19; 0.33 | |
+
+The validators finish together, since each phase waits for a quorum, and the last was not a starved machine.
+
+### What stands in the way now
+
+- **On AVX2 the close is arithmetic.** The opening's workers have about 2 cores for 2 s, and for 4 s with 7 silent, because the last seconds leave at most 0.5 core to make shares ahead.
+- **Misses gather at single load hosts.** One host had 40 of the first calm day's 53, and one had 296 of the second silent day's 405. Whether those were the hosts' own stalls is not traced.
+- **With 7 silent, some traders wait 6 to 25 s.** On two of those days three load hosts ran seconds late, and the one with no late host still had awards after 9 s. Removing a growing wait (c2dfc5ab) had been expected to cure that, and did not.
+- **A real process takes 1.7 s at the median** on a load host, and is timely at 2 s. Those bids were the passed-over ones that the reports name in the sixth run. They ran under `nice` until 9197ccae, so the runs before and after are not comparable.
+- **A day with 7 silent and a starved survivor** has not been played since it collapsed.
