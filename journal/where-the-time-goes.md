@@ -231,5 +231,5 @@ The validators finish together, since each phase waits for a quorum, and the las
 - **On AVX2 the close is arithmetic.** The opening's workers have about 2 cores for 2 s, and for 4 s with 7 silent, because the last seconds leave at most 0.5 core to make shares ahead.
 - **Misses gather at single load hosts.** One host had 40 of the first calm day's 53, and one had 296 of the second silent day's 405. Whether those were the hosts' own stalls is not traced.
 - **With 7 silent, some traders wait 6 to 25 s.** On two of those days three load hosts ran seconds late, and the one with no late host still had awards after 9 s. Removing a growing wait (c2dfc5ab) had been expected to cure that, and did not.
-- **A real process takes 1.7 s at the median** on a load host, and is timely at 2 s. Those bids were the passed-over ones that the reports name in the sixth run. They ran under `nice` until 9197ccae, so the runs before and after are not comparable.
+- **A real process takes 1.7 s at the median** on a load host, and is timely at 2 s. Those were nine of the ten passed-over bids that the reports of the sixth run name. They ran under `nice` until 9197ccae, so the runs before and after are not comparable.
 - **A day with 7 silent and a starved survivor** has not been played since it collapsed.
