@@ -233,3 +233,8 @@ The validators finish together, since each phase waits for a quorum, and the las
 - **With 7 silent, some traders wait 6 to 25 s.** On two of those days three load hosts ran seconds late, and the one with no late host still had awards after 9 s. Removing a growing wait (c2dfc5ab) had been expected to cure that, and did not.
 - **A real process takes 1.7 s at the median** on a load host, and is timely at 2 s. Those were nine of the ten passed-over bids that the reports of the sixth run name. They ran under `nice` until 9197ccae, so the runs before and after are not comparable.
 - **A day with 7 silent and a starved survivor** has not been played since it collapsed.
+
+## The eighth question
+
+Why do some traders wait for seconds with 7 silent, and why do misses gather at single load hosts? Only the first two of those six days were sampled, and the load hosts' logs were not kept.
+And what limits the three harder days, which this release has not played: four times the bids, large books with 7 silent, and lost packets? One machine has neither the cores for the first nor the tunnels for any.
