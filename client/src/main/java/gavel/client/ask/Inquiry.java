@@ -8,6 +8,7 @@ import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
 import gavel.client.policy.Timer;
+import gavel.client.policy.Trail;
 import gavel.protocol.Move;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
@@ -88,6 +89,7 @@ public final class Inquiry<T> {
     private final Call call;
     private final BiFunction<Integer, Reply, T> read;
     private final CompletableFuture<List<T>> result = new CompletableFuture<>();
+    private final Trail trail = Trail.begin();
     private Function<T, ?> claim = _ -> true;
     private Optional<Predicate<T>> isProof = Optional.empty();
     private Predicate<List<T>> suffice = _ -> true;
@@ -259,6 +261,7 @@ public final class Inquiry<T> {
     private void advance() {
         timer.cancel();
         if (result.isDone()) {
+            trail.end(call.path(), PATIENCE.toMillis());
             return;
         }
         List<T> current = most(round.current);
@@ -338,6 +341,7 @@ public final class Inquiry<T> {
 
     private void ask(Round asked, int validator) {
         asked.flying.add(validator);
+        trail.note(links.routes().isSlow() ? "askWhileSlow" : "ask", validator);
         if (expectsNotices && !asked.waitedAt.contains(validator)) {
             awaitNotice(asked, validator);
         }
@@ -345,6 +349,7 @@ public final class Inquiry<T> {
         var _ = links.to(validator)
                 .call(call, body -> {
                     notice.set(body);
+                    trail.note("notice", validator);
                     asked.unnoticed.remove(validator);
                     asked.noticed.add(validator);
                 })
@@ -357,6 +362,7 @@ public final class Inquiry<T> {
                 })
                 .thenAcceptAsync(
                         count -> {
+                            trail.note("ended", validator);
                             count.run();
                             asked.flying.remove(Integer.valueOf(validator));
                             asked.inHand.remove(validator);

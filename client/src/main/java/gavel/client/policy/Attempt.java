@@ -42,22 +42,26 @@ final class Attempt implements Errands.Listener {
                 && !delivery.attempts.haveAPlace();
         this.sentNs = routes.transport().monotonicNs();
         this.wasOpen = route.isOpen();
+        delivery.trail.note(wave == STANDBY ? "standby" : wasOpen ? "ask" : "dial", route.validator);
     }
 
     @Override
     public void onNotice() {
         notices++;
+        delivery.trail.note("notice", route.validator);
         delivery.onNotice(this);
     }
 
     @Override
     public void onOutlook(Outlook outlook) {
+        delivery.trail.note("waitMs", outlook.waitMs());
         delivery.onOutlook(this, outlook);
     }
 
     @Override
     public void onAnswers(Answers answers) {
         end();
+        delivery.trail.note("answer", route.validator);
         route.heard(repliedNs);
         delivery.onAnswers(this, answers);
     }
@@ -65,6 +69,7 @@ final class Attempt implements Errands.Listener {
     @Override
     public void onFailure(boolean mayHaveArrived) {
         end();
+        delivery.trail.note("failed", route.validator);
         delivery.fail(this, mayHaveArrived);
     }
 

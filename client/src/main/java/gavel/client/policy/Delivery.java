@@ -40,10 +40,13 @@ public final class Delivery {
     /** Validators count the entries in each other's lanes within about so long of their receipts. */
     private static final long COUNTING_LAG_NS = MILLISECONDS.toNanos(500);
 
+    private static final long SLOW_MS = 400;
+
     final Errands errands;
     final long startNs;
     final Deadline deadline;
     final Attempts attempts = new Attempts();
+    final Trail trail = Trail.begin();
 
     private final Routes routes;
     private final Transport transport;
@@ -78,6 +81,8 @@ public final class Delivery {
         this.berth = new Berth(this, routes);
         this.waiter = new Waiter(this, routes);
         this.place = routes.window.new Place(Parcel.queue(parcels, errands.auction()), parcels.size(), this::sendOne);
+        trail.note("closeInMs", deadline.untilCloseNs() / 1_000_000);
+        trail.note("entries", parcels.size());
     }
 
     /** Gives each parcel a fate, within 9 s of the close, or of now if that is later. */
@@ -184,6 +189,7 @@ public final class Delivery {
     }
 
     void onLate(long nowNs) {
+        trail.note(routes.isSlow() ? "lateWhileSlow" : "late", waves);
         attempts.flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
         attempts.tried = nowNs - startNs < LONG_NS ? attempts.tried : ValidatorSet.NONE;
         long holders = attempts.holders();
@@ -222,6 +228,7 @@ public final class Delivery {
     }
 
     private void seek() {
+        trail.note("seekAmong", routes.count(Route::isOpen));
         if (!send(1, 0, route -> route.isHeardSince(startNs))) {
             lookout.lookIn(
                     deadline.grown(lookout.noticed ? routes.wordNs() : routes.pongNs(), lookout.noticed ? 1 : 4));
@@ -311,6 +318,7 @@ public final class Delivery {
 
     private void weigh(Attempt attempt, Answers answers) {
         Route route = attempt.route;
+        trail.note("verified", route.validator);
         long nowNs = transport.monotonicNs();
         Parcels.Findings found =
                 parcels.hear(route.validator, attempt.asked, answers, nowNs - startNs < LISTING_LAG_NS);
@@ -368,6 +376,7 @@ public final class Delivery {
      */
     private void onBusy(Attempt attempt, long hintNs) {
         int validator = attempt.route.validator;
+        trail.note("busy", validator);
         attempts.flying.remove(attempt);
         if (attempt.choosy && attempt.wave > 1) {
             // It bears out the word that the whole cluster is slow.
@@ -459,6 +468,7 @@ public final class Delivery {
             standby.prod();
         }
         if (over) {
+            trail.end("a bid", deadline.beganBeforeTheClose() ? SLOW_MS : Long.MAX_VALUE);
             routes.backlog.remove(waiter.turn);
             deadline.cancel();
             place.leave();

@@ -12,8 +12,10 @@ import gavel.rehearsal.workload.TraderKind;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 
 /**
  * All that a load host's traders share, which is threads and the checks of certificates. Neither spares a validator any work. It
@@ -61,6 +63,15 @@ final class Floor implements AutoCloseable {
         int cores = Runtime.getRuntime().availableProcessors();
         programs = new Network(cluster, Math.ceilDiv(cores, 2));
         commands = new Network(cluster, Math.ceilDiv(cores, 4));
+    }
+
+    /** By name. Of each network's event loops it has one. */
+    Map<String, Executor> sharedThreads() {
+        return Map.of(
+                "the virtual threads", Thread::startVirtualThread,
+                "the common pool", ForkJoinPool.commonPool(),
+                "a loop of the programs", programs.client().links(0).loop(),
+                "the loop of the commands", commands.client().links(0).loop());
     }
 
     Seat seat(TraderKind kind, String account) {

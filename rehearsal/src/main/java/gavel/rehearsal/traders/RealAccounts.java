@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -131,12 +132,15 @@ public final class RealAccounts implements AutoCloseable {
                 unready.await(day.opensMs() - clock.nowMs(), TimeUnit.MILLISECONDS)
                         ? "The traders were ready with %d s to spare.".formatted((day.opensMs() - clock.nowMs()) / 1000)
                         : "%,d traders were not ready when bidding opened.".formatted(unready.getCount()));
+        Map<String, Executor> shared = floor.sharedThreads();
+        Thread stalls = Thread.ofPlatform().name("stalls").daemon().start(() -> Stalls.watch(shared, clock));
         for (int from = 0, to; from < bids.size() && bids.get(from).atMs() <= day.endsMs(); from = to) {
             to = endOfRun(from);
             clock.sleepUntilMs(bids.get(from).atMs());
             give(from, to, clock);
         }
         var _ = left.await(day.endsMs() - clock.nowMs(), TimeUnit.MILLISECONDS);
+        stalls.interrupt();
         metered.get();
         return new Played(
                 IntStream.range(0, bids.size()).mapToObj(i -> row(i, clock)).toList(),
