@@ -443,3 +443,21 @@ A model that wrote none of them read these at 116ae682, and ran none.
 | `FollowingHandoversTest` | stricter. It gained two commands, and the product was mended to pass |
 | `WorkloadTest` | unchanged since b7aea572. Its last two changes added cases, and made its written day a real one. `VanishingTenthTest`, beside it, keeps its case and gains two |
 | real processes run without `nice` | **An easier workload, changed after misses.** No check is looser, and a user's command has no `nice` either. But those processes' misses and waits before and after 9197ccae are not comparable, and the same commit made commands quicker, so neither gain is known alone |
+
+## A fourth reader
+
+A model that wrote none of the product read these.
+
+| change | verdict |
+| --- | --- |
+| `Doubts` | **Narrowed to its cause.** A cold "done" with no row now passes only for a withdrawal that was answered after the close, on a line whose last revealed row is a withdrawal. The wide form passed three false ones, which `CheckerTest` now plants: one before the close, one on a line with no row, and a bid whose amount stood before |
+| the record's schedule for seed 5 | **The old schedule was wrong.** With three of seven paused, the fenced one's spare is the fifth, so a result may come before they wake. The limit is 12 s stricter. The check that no result comes without a quorum says nothing on that day, and rests on seeds 1, 2, 3, 6 and 7. Nor does it demand that the spare comes before the others wake |
+
+That reader changed the oracle's model in three places, **after failures and after reading the client.** In each the manual already gave the client's answer, and a success would have needed a guess.
+Each allows one more answer and no other bid. The three histories in `CautiousAnswersTest` lost their marks, and now pin the exit codes.
+
+| the manual | the model was | it is |
+| --- | --- | --- |
+| "a folder that lacks that reference" still tells of a void step | a folder had a reference if it had changed that bid, even by its lot | only if one of its commands spelt it out |
+| after a postponement, "that folder lists a bid whose withdrawal had no receipt as `unconfirmed`" | only if the withdrawal had not arrived, which a cancelled listing cannot prove | also if its command ended unconfirmed |
+| among void bids, a row "is stale if any of its lot's lines had it and lost it" | a bid that was withdrawn after it became void might stop a row only on its own line | on any line of the lot |

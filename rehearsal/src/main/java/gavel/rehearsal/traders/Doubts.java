@@ -8,6 +8,7 @@ import gavel.rehearsal.workload.BidRow;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ public final class Doubts {
                 .sorted(Comparator.comparing(RevealedRow::order))
                 .collect(Collectors.groupingBy(RevealedRow::account, Collectors.toCollection(ArrayList::new)));
         Set<Digest> counted = revealed.stream().map(RevealedRow::slot).collect(Collectors.toSet());
+        Set<BidRow.LineId> withdrawn = new HashSet<>();
         List<HistoryRow> settled = new ArrayList<>(history);
         for (int i = 0; i < history.size(); i++) {
             HistoryRow row = history.get(i);
@@ -65,9 +67,11 @@ public final class Doubts {
             } else if (slice.account(bid).trader().isCold()
                     && row.acknowledged()
                     && !row.hasReceipt()
-                    && !counted.contains(row.slot())) {
-                // A command's repeat that meets the close is done if an earlier try counts, which the check then asks
-                // for.
+                    && !counted.contains(row.slot())
+                    && row.answeredUs() >= 0
+                    && bid.withdraws()
+                    && withdrawn.contains(bid.lineId())) {
+                // A repeated withdrawal that meets the close is done by the one before it. Any other needs its own row.
                 settled.set(
                         i,
                         new HistoryRow(
@@ -79,6 +83,9 @@ public final class Doubts {
                                 HistoryRow.STOOD,
                                 0,
                                 ""));
+            }
+            if (counted.contains(settled.get(i).slot())) {
+                var _ = bid.withdraws() ? withdrawn.add(bid.lineId()) : withdrawn.remove(bid.lineId());
             }
         }
         return settled;

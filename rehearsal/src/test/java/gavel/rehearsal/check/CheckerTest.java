@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.record.DayRecord;
+import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.Usage;
+import gavel.rehearsal.traders.Doubts;
 import gavel.rehearsal.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +38,7 @@ class CheckerTest {
 
     private final Map<String, String> files = new HashMap<>();
     private int crashes;
+    private boolean settlesDoubts;
 
     @TempDir
     Path dir;
@@ -154,6 +157,52 @@ class CheckerTest {
         change("history.csv", "-6900000,acknowledged,,-6990000,b", "-6900000,acknowledged,stood,,");
         change("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost\n", "");
         expect(Promise.SAVED);
+    }
+
+    @Test
+    void aRepeatedWithdrawalThatMeetsTheCloseIsDoneByTheOneBeforeIt() throws IOException {
+        bobsCommandIsDoneWithNoRow(",", ",", 900_000);
+        expect();
+    }
+
+    @Test
+    void oneThatIsDoneBeforeTheCloseMustBeRevealed() throws IOException {
+        bobsCommandIsDoneWithNoRow(",", ",", -100_000);
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void soMustAWithdrawalOfABidThatStands() throws IOException {
+        bobsCommandIsDoneWithNoRow("60,100", ",", 900_000);
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void andAWithdrawalThatIsItsLinesFirstRow() throws IOException {
+        bobsCommandIsDoneWithNoRow(",", ",", 900_000);
+        change("bids.csv", "-200,bob,east,,,,1", "-200,bob,east,,,,2");
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void andABidWhoseAmountStoodBefore() throws IOException {
+        bobsCommandIsDoneWithNoRow("60,100", "60,100", 900_000);
+        expect(Promise.SAVED);
+    }
+
+    /** Rows 8 and 9 get these amounts and deposits on one line. Both are called done, and only row 8 is revealed. */
+    private void bobsCommandIsDoneWithNoRow(String counted, String lost, long answeredUs) {
+        settlesDoubts = true;
+        files.put("accounts.csv", "account,funds,trader\nann,1000,\nbob,1000,command\ncy,150,\n");
+        files.put("awards.csv", "account,seen_us,charge,slots\nbob,1000000,0,\n");
+        change("bids.csv", "deposit,flaw", "deposit,flaw,line");
+        change("bids.csv", "-1500,bob,east,60,100,", "-1500,bob,east," + counted + ",,1");
+        change("bids.csv", "100,bob,east,99,100,", "-200,bob,east," + lost + ",,1");
+        change("history.csv", "-1500000,,unknown,,,", "-1500000,-1400000,acknowledged,,,");
+        change("history.csv", "100000,900000,refused,closed,,", "-200000," + answeredUs + ",acknowledged,,,");
+        add(
+                "revealed.csv",
+                counted.equals(",") ? "east,#8,bob,,0,-1490000,g,applied" : "east,#8,bob,60,100,-1490000,g,lost");
     }
 
     @Test
@@ -457,6 +506,9 @@ class CheckerTest {
         DayRecord.read(dir).write(dir);
         DayRecord whole = DayRecord.read(dir);
         Workload workload = Workload.read(dir);
+        List<HistoryRow> history = settlesDoubts
+                ? Doubts.settled(Slice.whole(workload), whole.history(), whole.revealed(), 950_000)
+                : whole.history();
         Timeline timeline = new Timeline(workload.day(), workload.faults());
         List<Findings> findings = new ArrayList<>();
         for (Set<String> names : List.of(Set.of("ann"), Set.of("bob", "cy"))) {
@@ -466,9 +518,7 @@ class CheckerTest {
                     .forEach(accounts::set);
             Slice slice = new Slice(workload, accounts, workload.bids().where(bid -> accounts.get(bid.account())));
             DayRecord part = new DayRecord(
-                    slice.bids().stream()
-                            .map(bid -> whole.history().get(bid.row() - 1))
-                            .toList(),
+                    slice.bids().stream().map(bid -> history.get(bid.row() - 1)).toList(),
                     whole.revealed().stream()
                             .filter(row -> names.contains(row.account()))
                             .toList(),
