@@ -101,7 +101,12 @@ record Given(int step, Step.Command command, Played played, boolean mayHaveHeard
     Instruction seals(Terms terms, Place place, Map<Place, Bid> bids) {
         return new Instruction(
                 step,
-                new Instruction.Date(step, played.endedNs(), machine()),
+                new Instruction.Date(
+                        step,
+                        played.endedNs(),
+                        machine(),
+                        rows().stream().map(Row::reference).toList(),
+                        answer().verdict() == Answer.Verdict.UNCONFIRMED),
                 terms.listing(),
                 terms.bars(),
                 place,

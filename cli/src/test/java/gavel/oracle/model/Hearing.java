@@ -205,6 +205,11 @@ final class Hearing {
         boolean mayDoubt = end.world()
                 .such((it, at) -> !at.arrived() && (it.isBook() || at.folders().contains(given.machine())))
                 .anyMatch(it -> it.isBook() || !end.terms().isCancelled(it) || isLastWord(it));
+        // After a postponement "that folder lists a bid whose withdrawal had no receipt as unconfirmed".
+        mayDoubt |= end.world()
+                .such((it, at) ->
+                        at.folders().contains(given.machine()) && it.date().leftInDoubt())
+                .anyMatch(it -> it.bids().isEmpty() && end.terms().isCancelled(it) && isLastWord(it));
         // A program may still be waiting for the receipt of one that has arrived.
         mayDoubt |= given.command().via().staysUp() && end.isAnyProgramSending();
         require(mayDoubt || !doubts, Rule.CLEAR_INSTRUCTION_SUCCEEDS, "nothing is unconfirmed");

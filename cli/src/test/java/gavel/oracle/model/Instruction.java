@@ -1,6 +1,7 @@
 package gavel.oracle.model;
 
 import gavel.oracle.history.Step.Machine;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -24,8 +25,10 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
      *
      * @param order the number of its step, or a little less than that of one which it cannot be told from
      * @param latestNs when its command ended
+     * @param references those that its command spelt out
+     * @param leftInDoubt whether that ended unconfirmed
      */
-    record Date(double order, long latestNs, Machine by) {}
+    record Date(double order, long latestNs, Machine by, List<String> references, boolean leftInDoubt) {}
 
     /**
      * Where an instruction is.
@@ -60,7 +63,14 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     }
 
     Instruction dated(double order) {
-        return new Instruction(step, new Date(order, date.latestNs, date.by), listing, bars, place, bids, kind);
+        return new Instruction(
+                step,
+                new Date(order, date.latestNs, date.by, date.references, date.leftInDoubt),
+                listing,
+                bars,
+                place,
+                bids,
+                kind);
     }
 
     /** What {@code bid again} makes of it, for all of its place or for one line. */

@@ -73,8 +73,8 @@ record Placing(Reading reading, Row row, Place line) {
         Predicate<Instruction> isVoid = it -> reading.terms().voids(it, row.lot());
         List<List<Boolean>> amongVoid = reading.hoped().lines().stream()
                 .filter(other -> row.line() == 0 ? other.lot().equals(row.lot()) : other.equals(line))
-                .map(other -> hadIt(other, isVoid))
-                .filter(had -> had.contains(true))
+                .filter(other -> hadIt(other, isVoid).contains(true))
+                .map(other -> hadIt(other, it -> !surely || isVoid.test(it)))
                 .toList();
         List<Boolean> own = hadIt(line, it -> !surely || !isVoid.test(it));
         return (own.contains(true) && !own.getLast())

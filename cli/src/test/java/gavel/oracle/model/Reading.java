@@ -70,7 +70,8 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
     Warning voidBids(View view, Predicate<Instruction> among) {
         boolean lacksOne = view.rekeyed()
                 .anyMatch(line -> world.such((_, at) -> at.folders().contains(given.machine()))
-                        .noneMatch(it -> it.bids().containsKey(line)));
+                        .noneMatch(it -> it.bids().containsKey(line)
+                                && it.date().references().contains(line.line())));
         Warning warning = view.voidBids(among);
         return warning == Warning.NEVER && lacksOne ? Warning.MAYBE : warning;
     }
