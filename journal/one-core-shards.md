@@ -117,7 +117,8 @@ On the third day the spare had its heads at 21 s, after 9.5 core-seconds on half
 Seeds 570001 to 571435 ran at 9d3df4ef, and 27 failed. In 25, the simulator threw at a shard that the auction lacked. That check has been mended, and the one seed of those that I replayed now passes.
 
 - **571305** broke `receipts-are-revealed`, after a takeover from a running machine, a full disk and two restarts. It passes since the later fixes to takeovers, but I have not shown that they are why.
-- **571220** still failed at fc163fdb. After the healing every process had all its combinations. The log went through about five views a second with no proposal, while one order was submitted thousands of times a second. The day has six liars and a change of placement.
+- **571220** went through five views a second with no proposal, for good. I had blamed its six liars or its placement, and it was neither. Its pools held 64 orders, and at each change of view all 20 peers sent all of theirs to the new leader.
+  At that day's 139 µs a message they took it 190 ms, so it answered its probes late and was deposed, and so was the next. A new leader is now sent only cuts, holds and what has yet to be repeated to everyone. `AgreementTest` counted 1,344 messages before.
 
 ## What did not help, or was not built
 

@@ -270,8 +270,14 @@ final class Pool {
         }
     }
 
+    /**
+     * A command that has been repeated has gone to everyone, unless it was only offered. A full pool from every peer would keep the
+     * new leader from answering probes, and so depose it, and each one after it.
+     */
     void onNewView() {
-        waiting.values().forEach(this::sendOn);
+        waiting.values().stream()
+                .filter(entry -> entry.resends == 0 || commonTo(entry.command).isPresent())
+                .forEach(this::sendOn);
     }
 
     void tick() {

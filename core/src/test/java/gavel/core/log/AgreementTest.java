@@ -99,6 +99,23 @@ class AgreementTest {
     }
 
     @Test
+    void aNewLeaderIsNotSentAFullPoolThatEveryoneHas() {
+        int stalling = leader();
+        net.lose =
+                packet -> packet.message() instanceof Propose && packet.from().validator() == stalling;
+        IntStream.range(0, Pool.MAX_ORDERS).forEach(_ -> net.log(21).submit(order()));
+        net.runMs(1000);
+        net.traffic.clear();
+        net.msUntil(() -> net.logs().stream().allMatch(log -> log.leader() != stalling));
+        net.runMs(5);
+        assertThat(net.traffic)
+                .filteredOn(
+                        packet -> packet.to().validator() == leader() && packet.message() instanceof LogMessage.Submit)
+                .hasSizeLessThanOrEqualTo(Pool.MAX_ORDERS);
+        assertThat(net.msUntilHeight(Pool.MAX_ORDERS)).isLessThan(1000);
+    }
+
+    @Test
     void aLeaderThatCommitsOtherBlocksIsStillDeposedForIgnoringACut() {
         net.log(21).submit(market.order(market.list("day")));
         net.msUntilHeight(1);
