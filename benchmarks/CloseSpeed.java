@@ -18,6 +18,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.core.host.Peer;
+import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Linker;
@@ -43,9 +44,11 @@ import gavel.sim.cast.Keys;
 import gavel.sim.cast.Size;
 import gavel.sim.world.Disk;
 import gavel.rehearsal.workload.BidRow;
+import gavel.rehearsal.workload.RealTraders;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
+import gavel.rehearsal.workload.TraderKind;
 import gavel.rehearsal.workload.Workload;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
@@ -61,14 +64,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.*;
 
 /**
- * The standard day's close on 21 modelled machines 20 ms apart, which takes a few real cores and a heap of 16 GB. The opening
+ * The real day's close on 21 modelled machines 20 ms apart, which takes a few real cores and a heap of 16 GB. The opening
  * and the tally are the real ones, and each event and job takes its real processor time. The lanes, the log, the disk and the
  * network are models, and the code is warm, so this compares versions and does not replace a rehearsal.
  *
  * <pre>java -Xmx16g --add-modules=jdk.incubator.vector -cp 'target/gavel/lib/*' benchmarks/CloseSpeed.java</pre>
  *
  * <p>Properties: {@code scale}, {@code seed}, {@code links}, {@code seconds} (of the day's end, to run only those), {@code gone}
- * (validators that stop 3 s before the close) and {@code slow} (those that get a third of their speed).
+ * (validators that stop 3 s before the close), {@code slow} (those that get a third of their speed), {@code receipt} (the ms
+ * that one takes) and {@code spare} (the part of a core that the last seconds leave for shares). With {@code -XX:UseAVX=2} it has the slower vectors.
  */
 public class CloseSpeed {
     static final long MS = 1_000_000;
@@ -78,7 +82,8 @@ public class CloseSpeed {
     static final long CUT_NS = CLOSE_NS + 200 * MS;
     static final long MESSAGE_NS = 50_000;
     static final int BATCH_MS = 20;
-    static final int RECEIPT_MS = 120;
+    static final int RECEIPT_MS = Integer.getInteger("receipt", 180);
+    static final double SPARE_CORE = Double.parseDouble(System.getProperty("spare", "0.4"));
     static final int WORKER_CORES = 2;
     static final AtomicLong EVENTS = new AtomicLong();
 
@@ -93,6 +98,7 @@ public class CloseSpeed {
     final Map<LaneId, LongStream.Builder> amounts = new TreeMap<>();
     final List<Machine> machines = new ArrayList<>();
     final Map<String, Long> spentNs = new ConcurrentSkipListMap<>();
+    final Map<String, Long> sent = new ConcurrentSkipListMap<>();
     final Auction auction;
 
     CloseSpeed(Workload day) {
@@ -121,8 +127,10 @@ public class CloseSpeed {
     public static void main(String[] args) {
         Fields.warmUp();
         ShortHashes.warmUp();
-        Recipe recipe = Recipe.standard(Double.parseDouble(System.getProperty("scale", "1")), Long.getLong("seed", System.nanoTime()));
-        new CloseSpeed(StandardDay.make(recipe, 21, 14, Scenario.CALM)).run();
+        long seed = Long.getLong("seed", System.nanoTime());
+        Recipe recipe = new Recipe(Double.parseDouble(System.getProperty("scale", "1")), seed, Recipe.STANDARD_BIDDING_MS, false, 0, 0,
+                RealTraders.AMEND_PERCENT, 0);
+        new CloseSpeed(RealTraders.of(StandardDay.make(recipe, 21, 14, Scenario.CALM), seed)).run();
     }
 
     /** No message takes less than a trip, so the machines can run side by side for that long. */
@@ -147,9 +155,12 @@ public class CloseSpeed {
                 .toList();
         CloseTimes.Times median = times.get(times.size() / 2);
         System.out.println("ms after the close: " + median);
+        System.out.println(median.load().orElseThrow());
         System.out.println("ms of processor time: " + median.cpuMs());
         System.out.println("ms of processor time in the day, in all: " + machines.stream().mapToLong(Machine::cpuNs).sum() / MS);
-        spentNs.forEach((kind, ns) -> System.out.print(ns < 21 * 5 * MS ? "" : kind + " " + ns / 21 / MS + "; "));
+        spentNs.forEach((kind, ns) -> System.out.print(ns < 21 * 5 * MS ? "" : kind + " " + ns / living.size() / MS + "; "));
+        System.out.println();
+        sent.forEach((kind, count) -> System.out.print(kind + " " + count / living.size() + "; "));
         System.out.println();
     }
 
@@ -157,17 +168,20 @@ public class CloseSpeed {
         SortedMap<Integer, Map<LaneId, List<Sealer.Value>>> ticks = new TreeMap<>();
         day.bids().forEach((BidRow row) -> ticks.computeIfAbsent(Math.floorDiv(row.atMs(), BATCH_MS) * BATCH_MS, _ -> new TreeMap<>())
                 .computeIfAbsent(new LaneId(row.account() % 21 + 1, 1), _ -> new ArrayList<>())
-                .add(Sealer.Value.bid(new Sealer.Bidder(traders.get(row.account()), 0), row.lot(), Line.numbered(row.row()),
-                        Revision.at(0), Entries.NO_MARK, new Money(row.amount()), new Money(row.deposit()))));
+                .add(value(row, new Sealer.Bidder(traders.get(row.account()), 0))));
+        Set<SigningKey> cold = IntStream.range(0, traders.size())
+                .filter(at -> Set.of(TraderKind.COMMAND, TraderKind.PROCESS).contains(day.accounts().get(at).trader()))
+                .mapToObj(traders::get)
+                .collect(Collectors.toSet());
         Linker linker = new Linker(_ -> true);
         Map<LaneId, BatchHeader> tops = new HashMap<>();
         Queue<List<Sent>> unanswered = new ArrayDeque<>();
         ticks.subMap(-1000 * Integer.getInteger("seconds", 120), 0).forEach((atMs, byLane) -> {
             List<Sent> sent = List.copyOf(byLane.entrySet()).parallelStream()
-                    .map(lane -> batch(sealer, linker, lane.getKey(), tops.get(lane.getKey()), lane.getValue(), CLOSE_NS + (atMs + lane.getKey().owner() % BATCH_MS) * MS))
+                    .map(lane -> batch(sealer, linker, cold, lane.getKey(), tops.get(lane.getKey()), lane.getValue(), CLOSE_NS + (atMs + lane.getKey().owner() % BATCH_MS) * MS))
                     .toList();
             byLane.forEach((lane, values) -> values.forEach(value ->
-                    amounts.computeIfAbsent(lane, _ -> LongStream.builder()).add(value.amount().orElseThrow().cents())));
+                    amounts.computeIfAbsent(lane, _ -> LongStream.builder()).add(value.amount().map(Money::cents).orElse(Content.NONE.cents()))));
             for (Sent one : sent) {
                 CheckedBatch batch = one.batch();
                 LaneId lane = batch.batch().header().lane();
@@ -182,11 +196,19 @@ public class CloseSpeed {
         });
     }
 
-    Sent batch(Sealer sealer, Linker linker, LaneId lane, BatchHeader top, List<Sealer.Value> values, long stampNs) {
+    static Sealer.Value value(BidRow row, Sealer.Bidder bidder) {
+        Line line = Line.numbered(row.row());
+        return row.withdraws()
+                ? Sealer.Value.withdrawal(bidder, row.lot(), line, Revision.at(0), Entries.NO_MARK)
+                : Sealer.Value.bid(bidder, row.lot(), line, Revision.at(0), Entries.NO_MARK, new Money(row.amount()), new Money(row.deposit()));
+    }
+
+    /** A cold command knows no earlier receipt, so its bid has no link. */
+    Sent batch(Sealer sealer, Linker linker, Set<SigningKey> cold, LaneId lane, BatchHeader top, List<Sealer.Value> values, long stampNs) {
         // A burst that would overfill a batch loses its end.
         values.subList(Math.min(values.size(), 2048), values.size()).clear();
         List<Prepared> bids = sealer.prepare(values, false, new Random());
-        bids.forEach(linker::link);
+        IntStream.range(0, bids.size()).filter(at -> !cold.contains(values.get(at).bidder().key())).forEach(at -> linker.link(bids.get(at)));
         BatchHeader header = new BatchHeader(auction.id(), 0, lane, top == null ? 1 : top.number() + 1, top == null ? 0 : top.end(),
                 bids.size(), Digest.ZERO, Digest.ZERO, BatchHeader.NO_AIM, List.of());
         return new Sent(bids, CheckedBatch.vouchedFor(new StampedBatch(header, stampNs, Prepared.signed(bids))));
@@ -248,7 +270,7 @@ public class CloseSpeed {
             opening = new Opening(self, keys.share(number), auction, this, toLog, this::advance);
             tallying = new Tallying(self, auction, this, opening::opened, new Results(self), toLog, () -> {});
             self.repeat(Timer.HEARTBEAT.duration(), () -> {
-                self.broadcast(new Message.Heartbeat(nowNs, true, Opening.backlogNs(List.of(opening)), false, Integer.MAX_VALUE, 80_000));
+                self.liveness().beat(true, Opening.backlogNs(List.of(opening)), false, Integer.MAX_VALUE, self::broadcast);
                 return true;
             });
             self.repeat(Duration.ofMillis(2 * BATCH_MS), () -> {
@@ -297,8 +319,27 @@ public class CloseSpeed {
             action.run();
             long tookNs = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs) * slowness;
             cpuNs += tookNs;
-            spentNs.merge((nowNs < CLOSE_NS ? "before, " : "after, ") + kind, tookNs, Long::sum);
+            spentNs.merge(phase() + kind, tookNs, Long::sum);
             return tookNs;
+        }
+
+        String phase() {
+            return nowNs >= CLOSE_NS ? "after, " : isClosing() ? "closing, " : "before, ";
+        }
+
+        boolean isClosing() {
+            return nowNs < CLOSE_NS && nowNs >= CLOSE_NS - Timer.LAST_SECONDS.ns();
+        }
+
+        void count(Message message, int copies) {
+            String kind = phase() + message.getClass().getSimpleName();
+            sent.merge(kind, (long) copies, Long::sum);
+            switch (message) {
+                case OpeningMessage.Shared it -> sent.merge(kind + " heads", (long) copies * it.shares().size(), Long::sum);
+                case OpeningMessage.Propose it -> sent.merge(kind + " heads", (long) copies * it.claim().elements().size(), Long::sum);
+                case OpeningMessage.Keys it -> it.keys().forEach(keys -> sent.merge(kind + " heads", (long) copies * keys.size(), Long::sum));
+                default -> {}
+            }
         }
 
         void receive(Peer from, byte[] bytes) {
@@ -316,7 +357,9 @@ public class CloseSpeed {
         public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
             add(jobsByPriority, priority.ordinal(), () -> {
                 List<T> result = new ArrayList<>();
-                add(events, nowNs + time(job.getClass().getSimpleName().replaceAll("\\$.*(.{5})", "@$1"), () -> result.add(job.get())), () -> {
+                long tookNs = time(job.getClass().getSimpleName().replaceAll("\\$.*(.{5})", "@$1"), () -> result.add(job.get()));
+                long crowdedNs = Math.min((long) (tookNs / SPARE_CORE), tookNs + CLOSE_NS - nowNs);
+                add(events, nowNs + (priority == Priority.BACKGROUND && isClosing() ? crowdedNs : tookNs), () -> {
                     running--;
                     then.accept(result.getFirst());
                 });
@@ -326,6 +369,7 @@ public class CloseSpeed {
         @Override
         public void send(List<Peer> to, Message message) {
             byte[] bytes = Wire.encode(Message.class, message);
+            count(message, to.size());
             for (Peer peer : to) {
                 Machine other = machines.get(peer.validator() - 1);
                 add(other.events, nowNs + (other == this ? 0 : TRIP_NS), () -> other.receive(self.peer(), bytes));
@@ -333,6 +377,9 @@ public class CloseSpeed {
         }
 
         @Override public int spareWorkers() { return 1; }
+
+        @Override public int headsPerSecond() { return 25_000; }
+
         @Override public long wallNs() { return nowNs; }
 
         @Override public long monotonicNs() { return nowNs; }

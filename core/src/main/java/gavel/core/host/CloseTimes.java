@@ -55,12 +55,34 @@ public final class CloseTimes {
         }
     }
 
+    /** The heads that are in stored combinations, and those of which this process has made shares. Links make some needless. */
+    public record Work(long combined, long shared) {
+        public static final Work NONE = new Work(0, 0);
+    }
+
+    /** What an opening had to do, and how much it had done by the close and by its last combination. */
+    public record Load(long entries, long heads, Work byTheClose, Work inAll) {
+        @Override
+        public String toString() {
+            return String.format(
+                    Locale.ROOT,
+                    "%d entries, %d heads; combined %d by the close and %d in all; shared %d and %d",
+                    entries,
+                    heads,
+                    byTheClose.combined,
+                    inAll.combined,
+                    byTheClose.shared,
+                    inAll.shared);
+        }
+    }
+
     /**
      * One auction's steps so far, by this process's clock.
      *
      * @param cpu the processor time that the process had used by each
      */
-    public record Times(String auction, long closeNs, Map<Step, Duration> steps, Map<Step, Duration> cpu) {
+    public record Times(
+            String auction, long closeNs, Map<Step, Duration> steps, Map<Step, Duration> cpu, Optional<Load> load) {
         public boolean isOfSameAuction(Times other) {
             return closeNs == other.closeNs && auction.equals(other.auction);
         }
@@ -107,8 +129,12 @@ public final class CloseTimes {
 
     /** Notes the time, unless this step has one. */
     public void reach(Listing listing, Step step) {
+        reach(listing, step, Optional.empty());
+    }
+
+    public void reach(Listing listing, Step step, Optional<Load> load) {
         List<Times> next = new ArrayList<>(recent);
-        Times blank = new Times(listing.name(), listing.closeNs(), Map.of(), Map.of());
+        Times blank = new Times(listing.name(), listing.closeNs(), Map.of(), Map.of(), Optional.empty());
         Times known = next.stream().filter(blank::isOfSameAuction).findFirst().orElse(blank);
         if (known.steps().containsKey(step)) {
             return;
@@ -123,7 +149,8 @@ public final class CloseTimes {
                         known.auction(),
                         known.closeNs(),
                         with(known.steps(), step, host.wallNs() - listing.closeNs()),
-                        with(known.cpu(), step, host.cpuNs())));
+                        with(known.cpu(), step, host.cpuNs()),
+                        load.or(known::load)));
         next.sort(Comparator.comparingLong(Times::closeNs));
         recent = List.copyOf(next.subList(Math.max(0, next.size() - KEPT), next.size()));
     }

@@ -1,5 +1,7 @@
 package gavel.core.opening;
 
+import gavel.core.host.CloseTimes.Load;
+import gavel.core.host.CloseTimes.Work;
 import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
 import gavel.core.opening.ChunkState.Locked;
@@ -49,6 +51,7 @@ final class Chunks {
     private List<ChunkState> newlyOpen = new ArrayList<>();
     private @Nullable Heads seen;
     private boolean foundAll;
+    private long combinedHeads;
 
     Chunks(Self self, Auction auction, FirmLanes lanes, HeadFinder finder, Turns turns, boolean seesEveryLane) {
         this.finder = finder;
@@ -106,6 +109,20 @@ final class Chunks {
                     .ifPresent(lane -> shared.merge(lane.owner(), -state.headCount(finder.heads()), Integer::sum));
         }
         return shared;
+    }
+
+    long combinedHeads() {
+        return combinedHeads;
+    }
+
+    Load load(Work byTheClose, Work inAll) {
+        return new Load(
+                found.values().stream().mapToLong(state -> state.source.size()).sum(),
+                found.values().stream()
+                        .mapToLong(state -> state.headCount(finder.heads()))
+                        .sum(),
+                byTheClose,
+                inAll);
     }
 
     boolean holdsAnyBack() {
@@ -178,6 +195,7 @@ final class Chunks {
             case Locked now -> {
                 locked.put(state.id, state);
                 space.count(now.heapBytes());
+                combinedHeads += now.openable().count();
             }
             case Open _ -> newlyOpen.add(state);
         }

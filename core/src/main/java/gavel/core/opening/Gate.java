@@ -16,6 +16,7 @@ import gavel.protocol.opening.ProvedBlind;
 import gavel.protocol.opening.SealedBlinds;
 import gavel.wire.Digest;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +33,7 @@ final class Gate {
     static final class Permit {
         private final Digest auction;
         private final KeyShare key;
+        private final AtomicLong made = new AtomicLong();
 
         private Permit(Digest auction, KeyShare key) {
             this.auction = auction;
@@ -39,6 +41,7 @@ final class Gate {
         }
 
         Elements shares(Chunk chunk) {
+            made.addAndGet(chunk.openable().count());
             return keyFor(chunk.auction()).shares(chunk.ciphertexts());
         }
 
@@ -93,6 +96,10 @@ final class Gate {
                 blind,
                 self.identity(),
                 self.host().random());
+    }
+
+    long sharesMade() {
+        return blinded.made.get() + plain.made.get();
     }
 
     /** The form of this validator's own shares. They are plain only if its blind missed the unlock. */

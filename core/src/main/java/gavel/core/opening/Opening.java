@@ -1,6 +1,7 @@
 package gavel.core.opening;
 
 import gavel.core.host.CloseTimes.Step;
+import gavel.core.host.CloseTimes.Work;
 import gavel.core.host.Host.Priority;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -89,6 +90,7 @@ public final class Opening {
     private final Set<Step> reached = EnumSet.noneOf(Step.class);
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
+    private Work byTheClose = Work.NONE;
     private long advancedNs;
     private boolean finished;
     private boolean ticking;
@@ -365,6 +367,7 @@ public final class Opening {
 
     /** Votes or hands over the amounts if that was the last chunk, and keeps the timer going while it is needed. */
     private void conclude() {
+        byTheClose = parts.turns().closed() ? byTheClose : work();
         reach(Step.HEADS, parts.finder().isFinal());
         reach(Step.COMBINED, parts.chunks().allHeld());
         reach(Step.BLINDS, parts.blinds().open().isPresent());
@@ -395,8 +398,18 @@ public final class Opening {
 
     private void reach(Step step, boolean isReached) {
         if (isReached && !parts.turns().settled() && reached.add(step)) {
-            self.closeTimes().reach(auction.listing(), step);
+            self.closeTimes()
+                    .reach(
+                            auction.listing(),
+                            step,
+                            step == Step.COMBINED
+                                    ? Optional.of(parts.chunks().load(byTheClose, work()))
+                                    : Optional.empty());
         }
+    }
+
+    private Work work() {
+        return new Work(parts.chunks().combinedHeads(), parts.gate().sharesMade());
     }
 
     private void finish() {

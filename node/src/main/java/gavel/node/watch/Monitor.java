@@ -220,6 +220,7 @@ public final class Monitor implements Warming {
             if (loggedTimes.stream().noneMatch(times::isOfSameAuction)) {
                 log.info("auction {} is settled; ms after the close: {}", times.auction(), times);
                 log.info("auction {}: ms of processor time until each step: {}", times.auction(), times.cpuMs());
+                times.load().ifPresent(load -> log.info("auction {}: {}", times.auction(), load));
             }
         }
         loggedTimes = settled;
