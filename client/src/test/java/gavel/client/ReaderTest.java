@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.ask.Inquiry;
 import gavel.client.clock.Times;
+import gavel.client.net.Links;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -41,11 +42,13 @@ class ReaderTest extends OnScriptedCluster {
     private static final AuctionInfo TRUE = info(Stage.CLOSED);
     private static final Listing LISTING = new Listing("day", 1, List.of(Listing.Lot.named("a")));
 
+    private Client client;
     private Reader reader;
 
     @BeforeEach
     void connect() {
-        reader = network.client().reader();
+        client = network.client();
+        reader = client.reader();
     }
 
     @Test
@@ -203,6 +206,35 @@ class ReaderTest extends OnScriptedCluster {
 
         held.join().reply(new Replies.Wins(Optional.empty()));
         assertThat(wins).succeedsWithin(SOON).isEqualTo(Optional.empty());
+    }
+
+    /** Receipts are slow whenever a third of the validators are gone. */
+    @Test
+    void aWaitForAResultLeavesSilentValidatorsAlsoWhileTheClusterIsSlow() {
+        Links links = client.links(0);
+        links.loop().execute(() -> {
+            links.expect(Times.nowNs());
+            links.routes().dials().onSlowSign();
+        });
+        servers.script = asked -> {
+            if (asked.turn() == ScriptedCluster.SIZE - ScriptedCluster.QUORUM) {
+                asked.reply(new Replies.Wins(Optional.empty()));
+            }
+        };
+        assertThat(reader.wins(TRUE, "ann")).succeedsWithin(Inquiry.POLL);
+    }
+
+    @Test
+    void aWaitForALotLeavesADeadConnectionLongBeforeAPollEnds() {
+        CompletableFuture<Boolean> second = new CompletableFuture<>();
+        servers.script = asked -> {
+            if (asked.turn() == 1) {
+                second.complete(true);
+            }
+        };
+        var lot = reader.lot(TRUE.id(), 0);
+        assertThat(second).succeedsWithin(Inquiry.POLL);
+        lot.cancel(false);
     }
 
     @Test

@@ -40,7 +40,7 @@ import java.util.function.Predicate;
  * quorum count only for what is {@link #lasting}, or {@link #despite} a doubt.
  */
 public final class Inquiry<T> {
-    /** How long a long poll stays with one validator, and so the longest that a silent one can delay a reader. */
+    /** How long a long poll stays with one validator, and so the longest that one which falls silent can delay a reader. */
     public static final Duration POLL = Duration.ofSeconds(4);
 
     public static final Duration PATIENCE = Duration.ofMillis(600);
@@ -99,7 +99,6 @@ public final class Inquiry<T> {
     private boolean makingDo;
     private boolean polling;
     private boolean hasProof;
-    private boolean expectsNotices;
     private Optional<Backoff> backoff = Optional.empty();
     private Optional<Digest> awaited = Optional.empty();
     private long startNs;
@@ -183,7 +182,7 @@ public final class Inquiry<T> {
         return this;
     }
 
-    /** The same for what comes with the result of an auction that closes then. */
+    /** The same for what comes with the result of an auction that closes then. A validator that sends no notice is not waited for. */
     public Inquiry<T> awaitingResult(Digest auction, long closeNs) {
         awaited = Optional.of(auction);
         lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
@@ -194,12 +193,6 @@ public final class Inquiry<T> {
     /** Asks nobody for so long. */
     public Inquiry<T> after(Duration delay) {
         startNs = delay.toNanos();
-        return this;
-    }
-
-    /** For a long poll that validators answer with a notice at once. One that sends none is not waited for. */
-    public Inquiry<T> noticed() {
-        expectsNotices = true;
         return this;
     }
 
@@ -342,7 +335,7 @@ public final class Inquiry<T> {
     private void ask(Round asked, int validator) {
         asked.flying.add(validator);
         trail.note(links.routes().isSlow() ? "askWhileSlow" : "ask", validator);
-        if (expectsNotices && !asked.waitedAt.contains(validator)) {
+        if (awaited.isPresent() && !asked.waitedAt.contains(validator)) {
             awaitNotice(asked, validator);
         }
         AtomicReference<byte[]> notice = new AtomicReference<>(new byte[0]);
@@ -376,7 +369,10 @@ public final class Inquiry<T> {
                         links.loop());
     }
 
-    /** It goes on listening to a silent one, which may only be busy, and asks no more once any has given notice. */
+    /**
+     * It goes on listening to a silent one, which may only be busy, and asks no more once any has given notice. A slow cluster is
+     * no excuse, since silent validators are what makes it slow.
+     */
     private void awaitNotice(Round asked, int validator) {
         asked.unnoticed.add(validator);
         var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
@@ -385,8 +381,7 @@ public final class Inquiry<T> {
             if (asked.unnoticed.remove(validator)
                     && asked.equals(round)
                     && othersMayBeSilent
-                    && asked.noticed.isEmpty()
-                    && !links.routes().isSlow()) {
+                    && asked.noticed.isEmpty()) {
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
                 backoff.ifPresent(Backoff::onFailure);
                 advance();

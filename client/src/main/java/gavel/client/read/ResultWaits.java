@@ -77,7 +77,6 @@ public final class ResultWaits {
                                                 .wins()))
                         .awaitingResult(auction.id(), auction.closeNs())
                         .after(turnAfterTheClose(auction))
-                        .noticed()
                         .proven());
     }
 

@@ -65,6 +65,7 @@ final class ResultRoutes {
     }
 
     void result(Request request) {
+        showLife(request);
         await(
                 request,
                 () -> whole.replyIfKept(request),
@@ -74,11 +75,13 @@ final class ResultRoutes {
 
     void lot(Request request) {
         int lot = request.position("lot");
+        showLife(request);
         await(request, published -> request.reply(published.lot(checked(lot, published))));
     }
 
     void lots(Request request) {
         List<Integer> lots = request.positions("lots", Limits.LOTS);
+        showLife(request);
         await(request, published -> {
             checked(Collections.max(lots), published);
             request.replyEncoded(request.encode(published.lots(lots)));
@@ -107,7 +110,7 @@ final class ResultRoutes {
         backend.requireHere(account, request.auction());
         Digest auction = request.auction();
         if (results.awards().of(auction).isEmpty()) {
-            request.incoming().notice(new byte[0]);
+            showLife(request);
         }
         BooleanSupplier fromMemory = () -> {
             Optional<Awards.Signed> signed = results.awards().of(auction);
@@ -119,6 +122,13 @@ final class ResultRoutes {
                 request.reply(new Replies.Wins(Optional.empty()));
             }
         });
+    }
+
+    /** A reader cannot otherwise tell a long poll from a silent validator. */
+    private static void showLife(Request request) {
+        if (request.waitMs() > 0) {
+            request.incoming().notice(new byte[0]);
+        }
     }
 
     private static void replyWithWins(Request request, Access access, String account, Awards.Signed awards) {
