@@ -69,6 +69,10 @@ final class Uplink {
                 Asked asked = new Asked(validator, head.path(), head.authorization(), ByteBufUtil.getBytes(frame));
                 frame.release();
                 traffic.note(caller, asked);
+                // Not on arrival, where it may be a slow copy from the command before.
+                if (fault == Fault.LATE_READ && asked.entries().count() > 0) {
+                    fault = Fault.NONE;
+                }
                 Consumer<Reply> receive = reply -> {
                     ClientStandIns.UPLINK.set(Uplink.this);
                     if (isOpen()) {
@@ -89,9 +93,7 @@ final class Uplink {
     private void carry(Asked asked, Consumer<Reply> back) {
         Entries entries = asked.entries();
         boolean counts = IntStream.range(0, entries.count()).anyMatch(i -> !entries.isMember(i));
-        if (fault == Fault.LATE_READ && entries.count() > 0) {
-            fault = Fault.NONE;
-        } else if (fault == Fault.DAMAGED_KEY && counts) {
+        if (fault == Fault.DAMAGED_KEY && counts) {
             damage.run();
         } else if (fault == Fault.LOST_RECEIPT && counts) {
             var _ = cluster.answer(asked);
