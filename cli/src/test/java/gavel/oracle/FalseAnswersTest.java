@@ -11,6 +11,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a command says of its own outcome is true. */
 class FalseAnswersTest {
     @Test
+    void aReplacementIsOverriddenByTheSameAmountUnderAnotherReference() {
+        check("""
+                main> set north 30
+                main stalled_entries> replace north 20
+                other> put north 20 a
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aReplacementWaitsForItsReadWhileACopyOfTheBookBeforeArrives() {
+        check("""
+                main slow_questions> put_book north 50
+                main late_read> replace north 20
+                exits 3
+                stands north 50
+                """);
+    }
+
+    @Test
     void aPriceThatCameBackOnAnotherStepIsNotCalledReplaced() {
         check("""
                 main> set DE 30x10 #1, DE 20x10 #2

@@ -223,7 +223,7 @@ final class Verdicts {
         if (step.action() == Action.WITHDRAW || word.isWithdrawal()) {
             return step.action() == Action.WITHDRAW && word.isWithdrawal();
         }
-        boolean isWholeBid = request.isABook() || step.action() == Action.PLACE;
+        boolean isWholeBid = request.isABook() || step.action() == Action.PLACE || request instanceof Request.Replace;
         return word.amount.equals(step.ask())
                 && word.deposit.equals(step.deposit())
                 && !(isWholeBid
