@@ -222,15 +222,30 @@ class RollLiarsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all pages would ask anew whenever rolls are slow", withExceptions = AssertionError.class)
     void aPageSoonLeavesAValidatorThatFallsSilentAtAClose() throws Exception {
-        AuctionInfo closing = new AuctionInfo(AUCTION, "day", Times.nowNs(), 1, Stage.OPEN, Optional.empty());
-        Schedule schedule = new Schedule(0, List.of(closing), Optional.empty());
+        Schedule schedule = closingNow();
+        servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
+        try (Watch _ = watch()) {
+            kept.take();
+            servers.forgetConnections(false);
+            assertThat(kept.poll(10, TimeUnit.SECONDS)).isNotNull();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "all pages would ask anew whenever rolls are slow", withExceptions = AssertionError.class)
+    void aPageSoonLeavesAValidatorThatAnswersPingsAndWithholdsPushesAtAClose() throws Exception {
+        Schedule schedule = closingNow();
         servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
         try (Watch _ = watch()) {
             kept.take();
             assertThat(kept.poll(10, TimeUnit.SECONDS)).isNotNull();
         }
+    }
+
+    private static Schedule closingNow() {
+        AuctionInfo closing = new AuctionInfo(AUCTION, "day", Times.nowNs(), 1, Stage.OPEN, Optional.empty());
+        return new Schedule(0, List.of(closing), Optional.empty());
     }
 
     /** For twenty polls, an hour after the close. */

@@ -8,6 +8,7 @@ import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Loop;
 import gavel.client.net.Reply;
+import gavel.client.policy.Probe;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.roll.Extract;
@@ -41,6 +42,9 @@ public final class Watch implements AutoCloseable {
     private static final Duration LATE = Duration.ofSeconds(5);
 
     private static final Duration LOOK = Duration.ofSeconds(5);
+    /** So long after a close, or up to twice that, a page makes sure of its validator. The last receipts have come by then. */
+    private static final Duration AFTER_A_CLOSE = Duration.ofMillis(400);
+
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(32);
     private static final Duration LONGEST_PROMPT_PAUSE = Duration.ofSeconds(8);
 
@@ -217,7 +221,8 @@ public final class Watch implements AutoCloseable {
 
         private void look() {
             Moment now = Moment.now();
-            boolean isHushed = isHushed(now);
+            OptionalLong untilCloseNs = untilHushedCloseNs(now);
+            boolean isHushed = untilCloseNs.isPresent();
             if (!prompt && isHushed) {
                 hushedNs = now.stopwatchNs();
             }
@@ -229,14 +234,31 @@ public final class Watch implements AutoCloseable {
             if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
-                var _ = loop.after(LOOK.toNanos(), this::look);
+                long nextNs = LOOK.toNanos();
+                if (prompt && isHushed && untilCloseNs.getAsLong() > 0) {
+                    long afterNs = links.random().nextLong(AFTER_A_CLOSE.toNanos(), 2 * AFTER_A_CLOSE.toNanos());
+                    nextNs = untilCloseNs.getAsLong() < nextNs ? untilCloseNs.getAsLong() + afterNs : nextNs;
+                } else if (prompt && isHushed) {
+                    // Few pushes come now, and the one that shows the settlement cannot be had later.
+                    Probe.start(
+                            links.routes(),
+                            validator,
+                            () -> !over
+                                    && !links.isClosed()
+                                    && now.until(Moment.now()).compareTo(LOOK) < 0,
+                            this::leave);
+                }
+                var _ = loop.after(nextNs, this::look);
             }
         }
 
-        private boolean isHushed(Moment now) {
+        /** It is negative after the close, and empty outside a hush. */
+        private OptionalLong untilHushedCloseNs(Moment now) {
             return verified.stream()
-                    .anyMatch(push -> push.extract().schedule().auctions().stream()
-                            .anyMatch(it -> !it.hasEnded() && Hush.PROGRAMS.covers(it.closeNs(), push.timeNs(now))));
+                    .flatMapToLong(push -> push.extract().schedule().auctions().stream()
+                            .filter(it -> !it.hasEnded() && Hush.PROGRAMS.covers(it.closeNs(), push.timeNs(now)))
+                            .mapToLong(it -> it.closeNs() - push.timeNs(now)))
+                    .min();
         }
 
         private void onReply(Reply reply) {
