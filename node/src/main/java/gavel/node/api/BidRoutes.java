@@ -46,7 +46,7 @@ final class BidRoutes {
         this.backend = backend;
         this.metrics = metrics;
         this.entryQueue =
-                backend.queueForCore(ENTRIES_TURN, Threshold.WAITING.standard()).inHelpingsOf(Limits.ENTRIES);
+                backend.queueForCore(ENTRIES_TURN, Threshold.WAITING.standard()).oldestFirst(Limits.ENTRIES);
         this.lookupQueue = backend.readsOnCore(LOOKUPS_TURN, MOST_QUEUED);
         this.fates = new FateRoute(backend, access);
     }

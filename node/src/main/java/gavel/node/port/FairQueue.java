@@ -3,6 +3,7 @@ package gavel.node.port;
 import gavel.core.intake.EqualParts;
 import gavel.core.intake.RoundRobin;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ public final class FairQueue {
     private final RoundRobin<Sender, Task> tasks = new RoundRobin<>(Sender::party);
     private final EqualParts<Sender> parts = new EqualParts<>(Sender::party);
 
+    /** If there is one, it has the tasks in place of the rotation. */
+    private @Nullable ArrivalOrder<Task> inOrder;
+
+    private long leastInATurn;
     private boolean newestFirst;
     private long helping;
     private long helped;
@@ -53,6 +58,19 @@ public final class FairQueue {
         return this;
     }
 
+    /**
+     * Serves the oldest task first, as long as its sender has no more than {@code batch} waiting. A turn also takes that much
+     * however long it lasts, since a thread that is short of a core gets few turns, and loses most of each.
+     */
+    public synchronized FairQueue oldestFirst(long batch) {
+        inOrder = new ArrivalOrder<>(
+                batch,
+                Task::weight,
+                List.of(task -> task.sender().party(), task -> task.sender().self()));
+        leastInATurn = batch;
+        return this;
+    }
+
     /** A sender's latest task goes ahead of its others. */
     synchronized FairQueue newestFirst() {
         newestFirst = true;
@@ -67,7 +85,9 @@ public final class FairQueue {
                 return false;
             }
             Task task = new Task(sender, taskWeight, action);
-            if (newestFirst) {
+            if (inOrder != null) {
+                inOrder.add(task);
+            } else if (newestFirst) {
                 tasks.addFirst(sender, task);
             } else {
                 tasks.add(sender, task);
@@ -99,9 +119,12 @@ public final class FairQueue {
 
     private void takeTurn() {
         long startNs = System.nanoTime();
+        long taken = 0;
         try {
-            for (Task task = next(); task != null; task = System.nanoTime() - startNs < turnNs ? next() : null) {
+            for (Task task = next(); task != null; ) {
                 task.action().run();
+                taken += task.weight();
+                task = taken < leastInATurn || System.nanoTime() - startNs < turnNs ? next() : null;
             }
         } finally {
             if (needsAnotherTurn()) {
@@ -111,21 +134,29 @@ public final class FairQueue {
     }
 
     private synchronized @Nullable Task next() {
-        if (tasks.isEmpty()) {
+        if (isEmpty()) {
             return null;
         }
-        helped += tasks.element().weight();
-        Task task = tasks.remove(helped < helping);
+        Task task = inOrder != null ? inOrder.remove() : nextInRotation();
         weight -= task.weight();
         parts.remove(task.sender(), task.weight());
         helped = helped < helping && parts.hasPartyOf(task.sender()) ? helped : 0;
         return task;
     }
 
+    private Task nextInRotation() {
+        helped += tasks.element().weight();
+        return tasks.remove(helped < helping);
+    }
+
     private synchronized boolean needsAnotherTurn() {
-        if (tasks.isEmpty()) {
+        if (isEmpty()) {
             turns--;
         }
-        return !tasks.isEmpty();
+        return !isEmpty();
+    }
+
+    private boolean isEmpty() {
+        return inOrder != null ? inOrder.isEmpty() : tasks.isEmpty();
     }
 }

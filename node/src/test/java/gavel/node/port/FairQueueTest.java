@@ -35,6 +35,32 @@ class FairQueueTest {
     }
 
     @Test
+    void aSenderThatKeepsSendingNeverOvertakesAnOlderTask() {
+        queue.oldestFirst(10);
+        assertThat(queue.offer("a", 1, () -> offer("a"))).isTrue();
+        List.of("b", "c", "a", "b").forEach(this::offer);
+        runAll();
+        assertThat(served).containsExactly("b", "c", "a", "b", "a");
+    }
+
+    @Test
+    void aFloodDelaysOthersByOneHelping() {
+        queue.oldestFirst(2);
+        List.of("a", "a", "a", "a", "a", "b", "c", "b").forEach(this::offer);
+        runAll();
+        assertThat(served).containsExactly("a", "a", "b", "c", "b", "a", "a", "a");
+    }
+
+    @Test
+    void aTurnWhoseTimeIsUpStillTakesOneHelping() {
+        queue.oldestFirst(3);
+        IntStream.range(0, 5).forEach(this::offer);
+        thread.add(() -> served.add("vote"));
+        runAll();
+        assertThat(served).containsExactly(0, 1, 2, "vote", 3, 4);
+    }
+
+    @Test
     void theThreadsOtherWorkWaitsForOneTurn() {
         IntStream.range(0, MOST).forEach(this::offer);
         thread.add(() -> served.add("vote"));
