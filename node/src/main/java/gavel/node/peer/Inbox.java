@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one validator has sent that the receiver is not yet done with, by the heap that it takes. When it is full its connections stop reading, and
  * TCP slows the sender. It holds the receiver's thread for one short turn at a time, so a flood delays only itself.
+ * A thread that is short of time comes round seldom, so a turn grows with the wait for it. Otherwise a peer's messages would
+ * come faster than its turns, and its batches would get their votes seconds late.
  */
 final class Inbox {
     static final int MAX_BYTES = 4 << 20;
@@ -27,12 +29,15 @@ final class Inbox {
     private record Letter(int bytes, Delivery delivery) {}
 
     private final Executor receiverThread;
+    private final double partOfTheWait;
     private final Queue<Letter> letters = new ArrayDeque<>();
     private final Set<Runnable> waitingForRoom = new LinkedHashSet<>();
     private long reservedBytes;
     private boolean turnQueued;
 
-    Inbox(Executor receiverThread) {
+    /** @param partOfTheWait a turn may last so much of the time that it has waited for the thread */
+    Inbox(Executor receiverThread, double partOfTheWait) {
+        this.partOfTheWait = partOfTheWait;
         this.receiverThread = receiverThread;
     }
 
@@ -72,16 +77,22 @@ final class Inbox {
             }
             turnQueued = true;
         }
-        receiverThread.execute(this::takeTurn);
+        queueTurn();
     }
 
-    private void takeTurn() {
+    private void queueTurn() {
+        long queuedNs = System.nanoTime();
+        receiverThread.execute(() -> takeTurn(queuedNs));
+    }
+
+    private void takeTurn(long queuedNs) {
         long startNs = System.nanoTime();
+        double turnNs = Math.max(TURN_NS, (startNs - queuedNs) * partOfTheWait);
         for (Letter letter = next(); letter != null; letter = next()) {
             int bytes = letter.bytes();
             letter.delivery().run(() -> release(bytes));
-            if (System.nanoTime() - startNs > TURN_NS) {
-                receiverThread.execute(this::takeTurn);
+            if (System.nanoTime() - startNs > turnNs) {
+                queueTurn();
                 return;
             }
         }

@@ -266,7 +266,12 @@ public final class Network<M> implements AutoCloseable {
         return links.computeIfAbsent(route, _ -> {
             // By validator, not by process: a dishonest one could claim to be every shard.
             Inbox inbox = inboxes.computeIfAbsent(
-                    new Source(peer.validator(), bulk), _ -> new Inbox(bulk ? bulkTurns : receiverThread));
+                    new Source(peer.validator(), bulk),
+                    _ -> bulk
+                            ? new Inbox(bulkTurns, 0)
+                            : new Inbox(
+                                    receiverThread,
+                                    1.0 / site.roster().members().size()));
             Runnable onRenewal =
                     bulk ? () -> {} : () -> receiverThread.execute(() -> renewed.accept(peer, route.address()));
             return new Link(
