@@ -5,7 +5,7 @@ Each entry gives a decision, the options that lost, and the figures of the time.
 entry names only the commit that made a change, its parent has the design that lost.
 
 Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it showed, its cause, the fix or why there is none, and its test.
-[Leads](leads.md) lists what is only suspected.
+[Leads](leads.md) lists what is only suspected. An entry may also hold the finer rules of its design, to which the manual links.
 
 | entry | decision |
 | --- | --- |

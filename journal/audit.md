@@ -81,3 +81,26 @@ balances, which the report called "the start of the log".
 I built only the last. An unchained audit exits with 3, because a script reads only the exit code. `--trust` exists so that
 an auditor who joins late, or after a handover, can still start a chain, and its verdict is never the plain one. Proving a handover
 would need an export of the old log's last blocks, which is not built.
+
+## What a reader can verify without an audit
+
+Each needs only the cluster file and one validator's answer.
+
+| claim | evidence | check |
+| --- | --- | --- |
+| an order's outcome | the block's `Commit` | `commit.outcome(cluster, order)` |
+| a listing | the `Listing`, and the commit at `listedAt` | `commit.provesListed(cluster, listing.id(cluster))` |
+| a cancellation and its reason | the commit at `endedAt` | `commit.cancellation(cluster, auction)` |
+| the accounts, cuts and result of a settled auction | a `History`: a certified snapshot and the blocks after it | `history.replay(cluster).lastSettled()` |
+
+## The table of orders
+
+`audit orders` gives an order a row for each account or lot that it names. With `--json`, it and `audit rows` print an array with an object of strings for each row.
+
+| column of `orders` | meaning |
+| --- | --- |
+| `block` | the order's place in the log. Exports can overlap, so count each block once |
+| `issued`, `signed_by` | the exchange's own clock, and its keys by name and first digits |
+| `order`, `outcome`, `why` | its kind, and `applied`, `repeated`, `refused` or `crossed`. Sum only what is `applied` |
+| `reference`, `account`, `amount` | a credit, a curtailment's refund, or a payout as ordered. Charges may have left less to pay |
+| `deposit`, `key`, `auction_name`, `close`, `lot`, `mw`, `detail`, `auction` | whatever else it asks. `detail` has a cancellation's reason |

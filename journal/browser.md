@@ -44,3 +44,24 @@ so this is weaker evidence that the page is complete than a stranger's client wo
 
 All 2,000 results verify and show in 0.5 s. With a processor four times slower and 40 ms of latency it is 1.9 s, which misses
 the target of 1 s. The page makes six round trips in a row before it has the result, and that is where to start.
+
+## The TypeScript client of 6.0.0
+
+These points follow on from [its guide](../docs/client.md#typescript).
+
+The sealer needs the validators' time, the account's shard and the listing, which `client.auction` reads for an open auction. It throws at a bid that could not win, because its deposit does not cover it or its quantity does not suit its lot.
+Under a credit limit it seals no deposit, whatever you give. On Node.js, sealing or listing 1,000 rows or more uses up to eight threads. On eight cores a book of 10,000 rows takes about 4.4 s, and its list 2 s (`scripts/measure-book.ts`).
+It also throws if it knows of another bid with the reference on that lot, or, outside a book, of one on the line that a row gets by its position. It knows what it has sealed and what `client.lines` has read.
+
+`client.lines` reads the account's bids under a quorum's signatures and renews the sealer's time. Call it before a change if others bid for the account, or if the machine has slept.
+If an entry was sealed more than 9 s after such a reading, `client.place` first asks for the time again. Should the machine's clock have strayed by over a second, it sends nothing and gives the reason `misdated`: seal the entry again.
+If you save such an entry, keep its field `unchecked`. It cannot be checked on another machine or after a restart, so renew the time before sealing one for that.
+Each line's `state` is `stands`, `withdrawn`, `unconfirmed`, `lot_withdrawn` or `cancelled`, or `unfunded` if you pass the funds as a second argument. Under a credit limit that reads every earlier book.
+It is `invalid` for a bid that the sealer would have refused, unless the key cannot read its amount. While a set lacks its commit, every bid that it may change is `unconfirmed`, until that comes or a later book is set. After settlement, read `client.rows` instead.
+If the account has sent over 4,096 entries, it may leave out the books before the latest, and a row may then rank earlier than its `tie` says.
+
+In an auction that takes [an older key](../docs/trader.md#changing-your-key), give the sealer `[thatSeed, ...newerSeeds]`. It then reads what your other machines seal, and the older key alone cannot read its bids.
+
+If you supply your own transport, throw `Unsent` only for a request that never left, since any other may have delivered the bid. Return `withoutQuorum: true` for a reply with the header
+`gavel-without-quorum`, so that `client.auction` and `client.lines` throw in place of an answer that may be out of date.
+Call `onPart` as each part of a reply comes, and start your timeout anew if it returns true. Otherwise a client on a slow line asks every validator for the same reply.

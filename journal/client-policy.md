@@ -161,6 +161,27 @@ Fourteen survivors get no help from a validator's refusal if all are slow: an un
 - Once two validators had said that bidding was closed, a receipt from the first was dropped.
 - If the first then refused too, the bid was still left in doubt until 3 s after the close. A test found that one, on a busy machine.
 
+## The timings in 6.0.0
+
+These add to, or replace, [those of 4.0.0](#the-timings-in-400).
+
+At a 20 ms round trip, late means about 50 ms for the validator's *notice* that it has the bid, or 145 ms for the receipt. A notice that tells of a longer wait
+puts the copies off for up to 1 s, or half of the time until the close. In the last 90 s [a standby](../docs/architecture.md#copies) has the bid from the start, unless the validators are short of time.
+A first request goes as [a datagram](datagrams.md#the-format) where a probe has shown that those pass. While receipts are slow, a notice may take up to 125 ms, or 400 if they are very slow.
+
+If a validator takes part of a request and refuses the rest for the allowance or the funds, the client waits 500 ms, so that the next one has counted that part. In the last 5 s it does not wait.
+
+Within three minutes of a close, a client that sees signs of a slow cluster keeps the connections that it has. Beyond five it dials one more, and then one every 4 to 16 s, for bids and reads together.
+While such a cluster holds one of its bids, it dials none from 2 s before the close until 3 s after.
+
+If nobody answers, the client assumes an outage and asks one validator at a time, so that its copies do not add to the load. In the last 6 s it has one of them [keep the bid's place](../docs/architecture.md#an-overload). It gives up 3 s after the close, or 9 s if a validator holds the bid.
+
+A read stops turning to further validators once 6 more replies are arriving than it needs. Most commands give a read 30 s, which begin anew while such replies are arriving.
+Honest validators differ about the deposits held while bids arrive, so the client gives a figure that 7 say is not too high and, if enough answer, 7 say is not too low.
+
+With `prompt`, a watch's changes come within a second, or in the rush within a few. Its `current()` is empty while a push is overdue, and otherwise has the time before which the folder has every receipt and order.
+`send` gives up on a quorum after 30 s, and a direct instruction with no receipt is `UNCONFIRMED` after as long, while its sending goes on. Direct instructions are sealed in the order of the calls, and those that come together share one write to disk.
+
 ## The timings in 4.0.0
 
 Entries sent together go in requests of up to 256, and a burst spreads over the validators, with 1,024 on each before it dials

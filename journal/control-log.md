@@ -174,3 +174,12 @@ gave no sign that a cluster had ended; and the manual implied that the commands 
 - A roster does not name its predecessor. If a handover is cut short after the old log's end, and the exchange then hands another
   cluster of that epoch to the same heir, the first one's balances are stranded. Closing that needs a new roster format. The manual
   says how to carry them over by hand.
+
+## Agreement in brief
+
+The first shard agrees on the blocks, under a leader that changes with each *view*. The leader proposes a block, and each validator verifies it, syncs it and sends everyone a *prepare* vote.
+A quorum of those is a *lock*. A validator that has a lock from its present view syncs it and sends a *commit* vote, and a quorum of those commits the block.
+A validator prepares no block while it holds a lock on a rival, and a new leader proposes the latest lock again. So a block that may have been committed anywhere is never replaced.
+
+If the leader is silent or a command has waited too long, validators wish for the next view whose leader they can hear, and q wishes move the view. Any number of dead leaders in a row therefore cost one change.
+Around a close these waits shrink to a few round trips, because the results are waiting on the log.

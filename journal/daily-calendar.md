@@ -61,3 +61,11 @@ It costs a second export, which is what lets the audit check the refunds. If two
 ## Not built
 
 The awards are a CSV file for each trader, with no statement of its balance. There is no systemd unit for the command.
+
+## Its times, and its test
+
+The standard day's 40,000 files of awards took 7.5 s on 32 cores, and all its steps 26 s (`benchmarks/calendar-speed.sh`).
+A file in the inbox is read once it has rested for 3 s. One that is refused is tried again when it changes, and every 2 minutes. One whose MW change after the listing raises an alert, and changes nothing.
+With `--every 60s`, names have the time, as in `2027-03-01-110100`, and a day is listed in its first three quarters.
+
+`cli/src/test/week FOLDER` plays a week of short days on real processes, kills the command in every step, and sees each alert fire. It needs Prometheus.

@@ -50,7 +50,7 @@ Only the first and the chosen one were built. The roofline is 2.
 
 ## The design
 
-The policy already has a timer and copies for whatever goes missing, so it needs no transport that resends. It does need to know that a request is over, before it calls a bid refused. [The format](../docs/wire-format.md#datagrams) is small because the TLS connection does the rest.
+The policy already has a timer and copies for whatever goes missing, so it needs no transport that resends. It does need to know that a request is over, before it calls a bid refused. [The format](datagrams.md#the-format) is small because the TLS connection does the rest.
 
 - **The key** goes in the connection's first ping, and costs no packet.
 - **A probe comes first,** with an echo as long as the longest reply. A firewall, a proxy, or a path that drops fragments leaves the client on TCP, and no bid finds that out.
@@ -145,6 +145,18 @@ Why it is worse with datagrams is not traced. The JDK's AES-GCM is loaded and in
 
 The fourfold day and books of 10,000 rows were not worked on. The fourfold day's connections are shared, so datagrams do nothing for it. The last second's median is 132 ms, and 88 when waves end 10 s before the close,
 so a rush wait of 150 ms needs shorter ticks, and not fewer packets.
+
+## The format
+
+A framed connection that has proved an account or had a receipt may also send single requests to the same port by UDP, from the same address. That spares TCP's acknowledgments.
+
+| step | what is sent |
+| --- | --- |
+| offer | A ping's `Authorization` is 48 hex digits: a random token of 8 bytes, and a key of 16. |
+| datagram | The token, a count from 1 (8 bytes), and one message under AES-GCM. The nonce is 0 from the client or 1 from the validator (4 bytes), and the count. One whose count is not above the last is dropped. |
+| probe | A ping as a datagram, with a body of at least 1,024 bytes, gets an echo with id 0 and a body of 2,800 bytes. |
+| request | Its id must be above that of every earlier datagram and ping. Its notices and its answer come as datagrams, unless the body is over 2,800 bytes. A standby's 204 comes on the stream. |
+| settle | Nothing is sent twice. A pong on the stream lists the earlier datagrams' ids that are still under way (4 bytes each), and their answers follow on the stream. Any other that has no answer was lost, on its way there or back. |
 
 ## A second reading
 

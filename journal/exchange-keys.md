@@ -42,3 +42,13 @@ The manual's steps ran on four validators that shared four busy cores with the c
 A payout of 40,000 rows took 2.0 s to draft, 1.2 s to sign and 2.1 s to send. One of 50,000 rows, the most in an order, took 1.5, 1.0 and 2.4 s beside 400,000 accounts.
 
 In an outage the revocation was reported as held by nobody, since both live validators had voted for an amendment by that key. A thief could always bring that about, so such a vote no longer counts against a holder, and the command says that this one order may still go first.
+
+## The ledger's rules for keys
+
+The ledger holds the root, each granted key with [its roles](../docs/exchange.md#keys), and whether two signatures are needed. An order whose keys may not give it is never logged, so a key with no rights cannot fill the log. Its refusal is therefore the word of 7 validators, and has no proof.
+A right counts only for orders that were signed at or after the height that gave it, and ends with the block that revokes or replaces the key. No date plays a part.
+
+Several keys sign the same cluster, date and content, and those alone name the order. So leaving out or adding a signature does not make a second order of it.
+
+A revocation of a granted key is urgent, and is never overtaken or too old. A validator that holds one votes for no order of that key, and always has room for it. The same order under another key is held apart, and so outlasts it.
+Validators give no vote to a granted key's order while it is dated over a minute ahead, since the ledger forgets orders by their dates.

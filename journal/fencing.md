@@ -58,6 +58,16 @@ The fault names validators by number, because hosts that disagreed about the log
 
 The checker holds such a day to results 30 s after the close, if two spares can make the quorum. It counts the bids that were due in the gap as missed, and as no breach.
 
+## The conditions in full
+
+A spare runs its fence when all of these hold:
+
+- Your process in a shard, which the spare has seen at work, answers neither it nor most of that shard.
+- The shard lacks a quorum, and at least 12 of its processes answer. More than 5 minutes before a close, that must have lasted 30 s.
+- It is your turn. The one or two missing validators that the quorum needs go first, in the roster's order, and each of the others 2 s later if it is still needed.
+
+A shard lets in two such spares in any 30 s, unless liars grant more.
+
 ## Saying why
 
 A validator's board and its metrics knew only the shards in which its own process was up, which leaves out exactly the organisations that have lost a machine. The board now asks another validator for that shard's status, and the spare exports it.

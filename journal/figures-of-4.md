@@ -77,4 +77,4 @@ On a day of megawatts these steps follow the opening, on all processors. The ran
 | a credit limit that about half of 40,000 accounts exceed (`CREDIT_LIMIT`, three rounds) | | 1,400 to 2,700 |
 
 SHA-256 alone would take 90 ms for the pages. The rows take 145 MiB on disk. Each validator logs the
-time of [each step after the close](../docs/results.md#the-steps-after-the-close).
+time of [each step after the close](the-close.md#the-steps-that-a-process-logs).

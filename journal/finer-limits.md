@@ -115,3 +115,21 @@ These belong to the process around the core.
 | a received tick's wait for the core thread, after which it is dropped so that the log is still heard | 1 s |
 | one turn of bulk or reads on the core thread, or of strangers on an API thread | 0.5 ms |
 | a client's TLS handshake, with its waits for its turn | 2 minutes |
+
+## Bounds on clients in 6.0.0
+
+These are beside [those in the manual](../docs/limits.md#load-on-one-process).
+
+| what | limit | past it |
+| --- | --- | --- |
+| slots and late entries that wait for the cut | 2,048 for a connection, and 16,384 for all strangers | A question is answered at once, and entries get `busy`. |
+| time for questions about one account's entries | a quarter of one thread, after its first 2 s | The question gets status 503. |
+| results in memory, and listings | 8 of each, or 4 if they are read in both encodings | Auctions take turns to be loaded. Those that closed over an hour ago wait on a thread apart. |
+| requests under way on one connection | 10,000 | HTTP/2 holds the next one back, and a connection that speaks frames is closed. |
+| unanswered requests and unread replies | an eighth of the free heap, and at least 64 MiB | The connection that has held the most for the longest is closed. |
+| unread replies in the kernel's buffers, on Linux | a twelfth of the heap's size, and at least 256 MiB | The same. |
+
+A sweep or a commit that reaches over 32 lines frees their deposits in the background, at several hundred thousand lines a second. Accounts take turns, and no receipt waits for it.
+Until then, a bid of that account which needs those funds is refused as `busy`, and clients send it again. So is a large commit that may not fit the funds or the allowance, while it is weighed.
+
+Beyond the latest 65,536, the ledger keeps a reference of a credit or payout in 16 bytes. Under the rules of 4.0.0 it kept only the latest.

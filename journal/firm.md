@@ -47,8 +47,22 @@ An entry is synced before anything of it is sent, and its result is appended wit
 
 ## Times
 
-[The manual](../docs/firm.md#speed) has the table. The machine's load was 40 to 100 on 32 cores, and later cases had a warmer desk, so it shows only that neither the log nor a border costs more than that noise. There is no run on a quiet machine.
+[The table](#times-through-the-desk) is below. The machine's load was 40 to 100 on 32 cores, and later cases had a warmer desk, so it shows only that neither the log nor a border costs more than that noise. There is no run on a quiet machine.
 
 With 10,000 rows the script failed in its last books, after at least 270,000 rows on validators with heaps of 2 GB. The error was not kept, and lack of room is only a guess. Those books and the log were then timed by themselves, and all were confirmed.
 
 Not measured: a hundred books for one border with no whole one between them. Every folder keeps all their rows in memory and reads them at its start, since only a sweep lets it skip any.
+
+## Times through the desk
+
+These are medians from one run of `benchmarks/firm-speed.py ROWS`, with 2,000 lots on 20 borders. The desk and four validators shared four cores of a busy machine, so they are rough, and slower than a quiet one's.
+
+| | 1,000 rows | 10,000 rows |
+| --- | --- | --- |
+| a whole book from Python | 0.8 s | 1.7 s |
+| a book for one border | 0.6 s | 1.3 s |
+| a whole book, with the log | 0.4 s | 1.6 s |
+| `bid set` after twelve whole books | 4.0 s | 8.2 s |
+| `bid set --border` after nine such books | 3.4 s | 8.4 s |
+| one `put`, without and with the log | 74 and 52 ms | 49 and 50 ms |
+| `firm log`, with ten entries for each row | 3.0 s | 3.3 s |

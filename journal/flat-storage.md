@@ -61,3 +61,14 @@ They break even near 80 KB a commit, so the threshold is 128 KiB. The slowest hu
 Filing waits for memory, so I expected that prefetching a batch's cells would cut it to a third. In five alternating pairs it went from 900-1,250 ns to 740-930 ns. That was not worth its code.
 The book went to a worker under one lock instead. A worker that the kernel stops while it holds the lock delays a tick, so small jobs stay on the core, and the
 worker has the highest priority. Its effect on the rush wait has not been measured.
+
+## The steps as a heap fills
+
+Each entry has about 290 bytes in a process's tables, and takes 400 more itself. A standard day fits the heap whole, so its close reads no disk.
+On a larger day the oldest entries leave the heap, and are read from the store when someone asks for them. Once the tables alone fill two thirds of the heap,
+their rows move to mapped files in the data folder. Those files have no names, so they show only in the disk's free space, and a crash leaves nothing behind.
+
+A process counts the bytes that its tables have taken, in every open auction and in one that it refills, with its accounts, lots and batches.
+If they go on growing, its caches shrink, and then the tables' new hash cells go to those files too. It takes all these steps whenever old objects really fill 85% of the heap.
+If what it counts ever fills nine tenths of the heap past the first 200 MiB, it answers bids with `no_room`, and still takes withdrawals and the bids that allowances keep room for.
+To answer questions about past days it keeps their indexes in a sixteenth of the heap, and gives those up when memory is short.

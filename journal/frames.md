@@ -70,3 +70,24 @@ through the handler and the loops in Netty's public `ServerBootstrapConfig`. Ver
 The price is that this release's Java client cannot talk to an older validator. It says so, and validators are upgraded first.
 
 One wrong guess: I set the size of reads after the handshake, and it had no effect. Netty keeps the allocator of a channel's first read.
+
+## The format
+
+Numbers are big-endian, and each message is a head and then a body.
+
+| message | head |
+| --- | --- |
+| request | an id that the client chooses (4 bytes), the body's length (4 bytes, or -1 for a `GET`), the lengths of the path and of the `Authorization` header (2 bytes each), and then those two in UTF-8 |
+| reply | the request's id (4 bytes), the body's length (4 bytes), the status (2 bytes), and 1 or 0 for `gavel-without-quorum` (1 byte) |
+
+The path includes the query, and is not escaped. Replies come in any order, always in the binary encoding, and an error's body is
+its `detail` in UTF-8. A path that no route of `/v1` has for that method gets 404. Entries get a notice first, which is a reply with
+status 102. Its body is the expected wait in ms and a bit for each validator that lags, the lowest for validator 1, in 4 bytes each. It comes again if the receipts are slower than that.
+Entries with `standbyFor=N` get one only if validator N stalls, and otherwise 204, which waits for the connection's next reply. A request with an empty path is a ping, and gets 204 at once.
+
+If a process of the shard has moved, a reply with id 0 and status 103 comes unasked ahead of the next one. Its body is that of `/v1/moves`, for this shard. Dial the address of the move with the highest `count`,
+and of equal ones the greater encoding, if its validator has signed `H("move", cluster, validator: int, shard: int, count: int, address)`, or in an added shard `H("move-in-added-shard", that, since: int)`. An empty address is the cluster file's.
+
+A validator closes a connection that has more than 10,000 requests under way, or that sends a path and a header of more than 8 KiB together.
+
+A request for a result, lots or wins with `waitMs` gets an empty notice at once. A 204 for a late result may follow a notice with an extract for the nonce of zeros, which shows when the auction had not yet ended.

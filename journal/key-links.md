@@ -75,3 +75,25 @@ loops now sign each bid as they send it. Another is that with links the cores ar
 Share work still took about 100 core-seconds of that day, or 330 µs a bid, which is nine times the floor. The hold came 2.0 s after the close, and the amounts 0.7 s later. The likely cause
 is each chunk's fixed cost, since a chunk still has 1,024 positions however few are heads, and every validator verifies 14 proofs and 14 signatures for it. That has not been profiled. Chunks
 that span more positions where heads are sparse would be the next step.
+
+## Why each rule is needed
+
+Validators cannot see what a link hides, so the client keeps the first four of these rules.
+
+| rule | without it |
+| --- | --- |
+| The target has a verified receipt. | a refused or late bid would be opened |
+| Both ends have one auction, shard and key. | a bid for 15:00 would open at 11:00 |
+| The same seed reads both, or none reads either. | a copy of one key would read a write-only bid, or one that takes two keys |
+| The link is under the signature, and a slot is signed once. | anyone could void a bid by changing a link to it |
+| A link counts if both ends are well-signed bids of one key in the cut. Stamps and funds play no part. | a stranger could void a bid, or a head could appear after its chunk was combined |
+| A position that a link counts to is no head. The link at the lowest position alone decides its amount, even if shares of it exist. | validators who hold different combinations would find different amounts |
+| Only an entry that opens passes on its link, and what no head reaches is `unopenable`. | a bidder could demand any number of shares after the unlock |
+| A set's members get no shares, and open only through their commit. | an abandoned set would open |
+
+These rules go by position, so a second copy of a bid, in another lane, is a head unless something links to that copy. Every amount therefore follows from the cut's bytes and x alone.
+
+Only a key's holder can make a link that is false. It must do so before the close, so that amounts to a withdrawal. It cannot make one body open to two amounts: two keys
+would have to agree on the 16 zeros and on the unused bits of both numbers, which takes about 2^86 hashes.
+
+A set's commit links to its last sealed member, and each of those to the one before. Every header has the set's tag, which hashes all the members' salts, so two sets share no key or mask. In a book for some borders 32 of its bits are that hash, which has to tell apart only one key's sets of one millisecond.

@@ -53,3 +53,11 @@ So they can choose late, but only among orders that honest validators saw by 10 
 
 About one day in thirteen holds up the cuts, and hands the liars backdated orders from 7 s after the close. The invariant `bars-are-not-backdated` counts the honest first votes, with their signed times, behind each block that voids bids.
 It held on 400 ordinary days and 150 with an upgrade. A planted bug that takes the limit out breaks it.
+
+## The rule in brief
+
+An order's date is only the exchange's word. A validator cannot tell a peer that has held an order through an outage from a liar that was handed a backdated one just now.
+So an order that would void bids is *overdue* from 10 s after their close, by each validator's own clock. Nobody then proposes or prepares it, unless locked on its block, and it keeps out no cut or cancellation.
+Once that close has a cut, the order is logged, and does what it still can for later auctions. A lock needs eight honest votes, so liars can bring in only an order that eight honest validators prepared in time.
+
+Of the urgent orders that a validator holds the oldest goes first, but a change of lots goes ahead of its auction's cancellation.

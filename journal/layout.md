@@ -27,3 +27,22 @@ Seeds 1 to 24 and 80,000 to 80,005 gave the same hash of all traffic before and 
 
 `LayersTest` lists each module's packages in order, and the classes that may import a `legacy` package. It states the knots that remain, and so keeps them from growing:
 `bid` with `lane`, and `tally` with `ledger` and `log`, in `protocol`; `load` with `cluster` in `rehearsal`; and `cast` with `check` in `sim`. It reads imports, so it does not see a name that is written out in full.
+
+## Words that only the code uses
+
+| word | meaning |
+| --- | --- |
+| claim | a stamp that a process has acked, and that no certified header records yet |
+| front | in an overload, how far a shard has got through the entries that wait |
+| genesis | the mark that a data folder is new, and so has lost nothing |
+| guard | a withdrawal of a line that shows no bid. It overrides a bid that arrives late |
+| hold | a shard's certificate that it has combined the blinded shares of every head of its cut |
+| portion | an account's part of the room when no allowance is set |
+| tip | the highest certified batch of a lane |
+| usual wait | the median wait of a lane's last nine receipts |
+| vouch | to tell peers that a batch's signatures are good, so that they need not all check them |
+| wave | a tick in which all owners propose. Until the close is near, only every third is one |
+| book | of a process, its running view of the lines, by which it judges funds and room |
+| change | an entry that replaces or withdraws a bid which holds a deposit |
+| member | an organisation in the roster, one of the validators asked for a chunk's shares, or an entry of a set |
+| top | the entry of a line that overrides all its others |

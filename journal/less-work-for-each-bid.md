@@ -120,3 +120,18 @@ blind that can be verified when it is logged, which would change a released form
   members answer from memory, every newcomer looked slow, and about twice the needed shares were made. a2abaa7 mended it.
 - That computing keys should go ahead of checking others'. Witnesses then answered only when their own part was done,
   looked slow, and were replaced by spares that had not prepared. e58f66d took that rule out.
+
+## Whose word is taken in 6.0.0
+
+These facts are worked out by only as many validators as include an honest one. Each is a function of bytes that are the
+same everywhere: a lane's firm batches, which are unique while at most 6 lie, or the listing.
+
+| fact | whose word | why it is true | in place of |
+| --- | --- | --- | --- |
+| every signature in a lane is good, up to some batch | 7 other validators' | an honest one says so only if it checked them, or had the same from 7 | checking the signatures |
+| which ciphertexts are valid, and a claim's U and V | the 14 members' testimony | an honest member signs only what it computed | checking the proofs, and folding |
+| the amounts and bid keys of a chunk's heads | 7 witnesses' signatures | an honest one signs only what came from a verified W, or what 7 had signed | computing the keys |
+| a tally, the result and the winners' tree, for its vote alone | a majority's, which is 11 | an honest one names only roots that it computed, or that 11 had named | keeping a quorum waiting. It still computes them, and the settlement needs 14 who have |
+
+The witnesses check Σ σ_i·K_i = Σ σ_i·W_i - z·Σ σ_i·u_i under secret weights σ, which they draw once the keys have come. Nobody can try those offline, so 63 bits are enough.
+A validator that missed everything can fetch and verify it all from any one peer.

@@ -85,3 +85,88 @@ The design expected the package to end under 7,000 lines. It did not.
 The estimate counted whole classes by the features that they mention, but most of each served what stays. What is left of this half is the public records and their file layouts (800 lines),
 a line's state with entries in doubt, void bids and cancelled listings (1,100), the old listings' marks and conditions within that (200), sets and funds (450), and verdicts (270).
 Each has tests of its own, so it can go only with a feature.
+
+## The corner cases of 6.0.0
+
+These rules follow on from [the trader's manual](../docs/trader.md), under its headings, and the oracle's model holds the client to them too.
+
+### Commands
+
+Gavel takes an amount out of its own command line within milliseconds. A command that sends no bids takes the open auction, or for results the one that closed last.
+A void bid is past once you have given anything for its line, its lot or your book. A new key gives a step's reference another line, so a folder that lacks that reference needs one of the last two.
+
+### Slips
+
+| slip | allowed by |
+| --- | --- |
+| a new bid, or `bid again`, while the folder cannot read a cancelled listing of the auction | `--allow unread` |
+| a row whose line has lost a bid that the folder cannot read, so that it cannot tell whether the row is stale | `--allow unread` |
+| a bid that needs more funds, while the folder lacks the key to read your exposure in another auction | `--allow unread` |
+
+If a new bid from another machine turns up beside yours while your command runs, the command says so and exits with 1.
+
+### Names, and new bids
+
+A line that follows from a reference has 32 digits, and keeps that reference unless a row gives another. A row of [a saved list](../docs/files.md) keeps its reference by its `slot`.
+
+These apply to the last of [the checks on new bids](../docs/trader.md#placing-bids), which stops a row that opens a line beside another bid.
+That check needs no `--further` if the row has a `line`, and the other bid is on a numbered line and has another amount or quantity. The command then names a higher bid on a lot that is sold whole.
+`--further` never chooses a line, so with it each new row needs a `line`, or a reference on a lot that is sold by the megawatt.
+The checks take your folder's unconfirmed instructions as given, and refused ones as never given. But a bid whose withdrawal is unconfirmed may yet win, so it still counts as a bid beside a new one, and `bid replace` finds it.
+
+### Changes
+
+A slot or an amount names no bid.
+A word that is a lot's name means that lot, and Gavel stops if it knows the word as the reference of a bid on another lot too.
+A withdrawal by reference can be repeated until the line has another bid. It cannot find a bid that is on its way from another machine, unless you also give the lot and the reference decides its line.
+
+In a file of changes, a saved list goes by its `line` column, and bids that the file leaves out stay as they are.
+A row with a slot needs a line or a reference too.
+If a withdrawal's row has an amount or a quantity, or only its lot and an empty `reference`, the command stops unless the row names one bid and is true of it, or was when it was withdrawn.
+Such a row, or any withdrawal by reference, also stops if its bid has probably moved: the reference is on another line than the row's, or a book has since been set without the bid and another line has its amount and quantity.
+So does `bid replace`, for a saved row with no reference.
+
+A row's `line`, its reference or its position [names its bid](../docs/trader.md#a-bids-name), so the order of a lot's rows matters unless they have lines. A saved list goes by its `line` column. A row of it with an empty `reference` keeps the one that its `slot` had, since a list lacks the text of another machine's references.
+
+A change with no reference or line means the only bid on its lot, and such a withdrawal ends all of them. But a row may describe its bid, and then stops the command unless that is true:
+an empty `reference` means a bid with none, if the lot has had one, and a withdrawal's amount and quantity must be the bid's latest.
+
+### Books
+
+While a book from your folder may yet count, `bid place`, `bid send` and `bid again` stop on the lots that it would change. Set a book again to settle that.
+The rows of another machine's such book count as bids beside a new one. A command on their lots warns that the book may yet count, and exits with 1.
+
+In a book for one border, a row on another lot is a mistake.
+
+- It waits for a read, and withdraws the bids there that the read shows and the file lacks, and the rows there of books that may yet count. **A bid that is still on its way from another machine can stand beside it.**
+- It is an instruction for those lines alone, each of which takes an entry. Validators see which they are, and no amount bears on that.
+- While it lacks its commit, it holds up only commands on its own lots. After a cancellation it stops `bid again` only for a waiting bid that it was to change.
+- A folder cannot skip such books as it skips whole ones, so it keeps and reads all their rows until a whole book is set.
+
+### Direct instructions
+
+- Its date can be early by as long as the validators' time took to reach the machine, and by a ninth of the time since, less a second. If the receipt shows that it may be over 2 s earlier than that ninth and its own duration explain, it is unconfirmed. Give it again.
+- A program asks nothing first if it has had a receipt or the time in the last 15 s, or in the two minutes before the close in the last 3 minutes. So in an outage its instruction can be stored and unconfirmed, and it may learn of the exchange's orders only by a refusal.
+- Under a credit limit a receipt says nothing of the funds. So the folder then follows other machines' bids, up to 12 s behind and not in the last 15 s, and the answer says as of when it knew them.
+- A row that validators turn away for a cancellation is `waiting`. It is its folder's last word for [`bid again`](../docs/trader.md#after-a-postponement), in place of the saved one.
+- It stops with 2 if the machine slept before it was sealed, or if the folder has an instruction for its line that may be later, as when two calls to the desk overlap.
+
+### Other machines
+
+A folder that is thousands of rows behind skips your earlier books until the auction is settled, so it can act in seconds. `bid place` and `bid send` also read those books' rows on their own lots.
+It must read single changes and stopped books once, which takes minutes for a million. [Direct instructions](../docs/trader.md#direct-instructions) wait for none of that, and nor does a book, or a withdrawal by lot or line. Those two read afterwards to say what stands, and say so if they have read only a part.
+
+A command stops if another machine's change came too near its start for their order to be told.
+That can be as long before as the validators take to answer, or as the machine slept, plus a second and a ninth of the time that the command has waited. Give it again if you still mean it.
+A book or a withdrawal that did not wait for your bids may be sent and lose to the later instruction instead, and then exits with 1. One that was held up or had to wait for the validators always reads first.
+
+### Postponements and keys
+
+An instruction that was on its way to the cancelled listing is not given again.
+`bid again` does not count an older copy as given in the new listing, and of withdrawals it copies only its folder's unconfirmed ones. A book in the new listing, or a withdrawal of the lot, counts for all its lines.
+Until it has run, the folder lists a bid whose withdrawal had no receipt as `unconfirmed`.
+
+[The checks on new bids](../docs/trader.md#placing-bids) look at the cancelled listings too, so a stale file still stops, and a waiting bid counts as a bid beside the new one. The bid that waits on the row's own line does not stop it.
+
+A machine that lacks a new key file cannot tell whether a file is stale, so it stops at a row whose line has lost a bid that it cannot read.
+Unless a revocation or a suspension voided the bids, a row that you had replaced or withdrawn is still stale. Among void bids, and in auctions listed before 6.0.0, a row with no `line` is stale if any of its lot's lines had it and lost it, and none still has it.

@@ -7,7 +7,7 @@ were also written three times in Java, and the copies disagreed.
 
 ## What was chosen
 
-[The rules](../docs/results.md#marks) need no new bytes in an entry, and apply to auctions of the edition `V5`. `LotHistory` has them with the older rules, and the tally, the trader's `LineIndex` and the tests' `PaperAuction` call it.
+[The rules](editions.md#marks) need no new bytes in an entry, and apply to auctions of the edition `V5`. `LotHistory` has them with the older rules, and the tally, the trader's `LineIndex` and the tests' `PaperAuction` call it.
 TypeScript follows 1,000 generated vectors under both editions, and once agreed on 30,000. The simulator's `NaiveLots` shares no code with it.
 
 A withdrawal by mark is a conditional withdrawal. An auction under the older rules takes the same bytes as a withdrawal of the line, so a client seals one form for both.

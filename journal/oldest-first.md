@@ -101,6 +101,15 @@ It evens the queues out and bounds nothing: a client's first bid still cannot kn
 - A bid whose validator lies or dies goes to the back of another queue. So does one that finds 32,768 entries waiting.
 - A request can now be held until the close, and clients stop waiting for a silent one after 15 to 30 s. Its entries keep their places.
 
+## The rules in brief
+
+There is one rule: an entry keeps its place until it is in a batch, and the oldest goes first. It is refused as `busy` only if the queue is full or has stopped moving.
+
+- **Its place** is its arrival, or its revision if it was held up on its way. A trader could misdate entries, so each validator believes an account 256 times in an auction. An account with many entries waiting takes turns with the others.
+- **A slow disk or voter** makes rounds longer and batches larger. A lane stops only after 3 s without a certificate, or after 600 ms if the trouble is its own.
+- **The lanes keep abreast.** One that is ahead waits, and one that is far behind passes its oldest entries on. The n-q slowest are not waited for, so liars cannot hold the shard back.
+- **A validator that is stuck, cut off or starting** sends its clients on, because it may be the only one in trouble. It keeps the entries that were waiting. In the last 6 s a client asks one such validator to keep its new bid too.
+
 ## Tests
 
 `OldestFirstTest`, `OverloadTest`, `SlowClusterTest` and `ClientPolicyTest.anOverloadCostsOnlyTheLatestBids`. The tests that expected `busy` from a stalled or swamped lane now expect it to propose nothing.

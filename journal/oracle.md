@@ -118,3 +118,38 @@ withdrawal too; `--allow unread` accepts a double until there is a read; and a c
 ## A limit that no longer shows
 
 A folder that lacks the old key was said to place a withdrawn row after a postponement. It stops unless it is given `--allow unread`, as the last history of `keys.txt` shows, so it has no marked test.
+
+## The model and its words in 6.0.0
+
+A `World` is every instruction that was sealed, with the folders that have it and whether it has arrived. `Manual` gives each course that the manual leaves a command in a world,
+and `Hearing` holds the answer to it. `Judge` keeps the worlds that explain a step's answer and what then competes. A step that leaves none is a failure.
+It allows more than one outcome in these cases:
+
+| case | outcomes |
+| --- | --- |
+| A command meets a fault after sealing | It is unconfirmed. Its instruction can arrive with `arrive`, a resend or a repeat, or while its program stays up. |
+| Another machine changed the bid within a slow command's delay or sleep | It stops with 2, or is ordered rightly. A book, or a withdrawal by lot or line, may instead lose and exit with 1. |
+| The validators' time was held up on its way to a direct instruction's machine | It may lose to another machine's earlier instruction, or be unconfirmed. |
+| An outage ends while a command waits | It goes on, or has given up and sent nothing. |
+| One of the exchange's orders overtakes a command | It is refused, or goes by the new terms if it had not yet chosen its listing. |
+| The manual is silent | Each place in the model says so in a comment. |
+
+These are the words of a transcript, in which `//` begins a comment.
+
+| words | meaning |
+| --- | --- |
+| `main>`, `other>` | a command on one of the machines. Both start with only the key |
+| `main java outage>` | the same through a `Step.Via` other than the command line, or with a `Fault`, which lasts until that machine's next command |
+| `main stalled>` | one of the faults under which the command overlaps the next step: the other machine's command, or an order |
+| `place`, `set`, `replace`, `withdraw`, `again`, `list` | as in the manual. `add` is `place --further`, and `resend` is what a desk does unasked |
+| `set_border` | a book for the border of its rows' lot, or with no rows for that of `DE`. Each lot has its own |
+| `put`, `put_book` | direct instructions. A row with no price is a withdrawal |
+| `DE 30x70 base #2 +5000` | a row: its lot, price and megawatts, reference, line and deposit. The lot `north` is sold whole |
+| `withdraw DE base` | by the reference alone. `main file>` and `main java>` give the lot too |
+| `north @30` | the slot that was last shown for 30 on `north`, which names no bid |
+| `arrive`, `postpone`, `restart` | a `Step.Event` |
+| `exits 2` | the exit code of the command before, or what Java's answer amounts to |
+| `stands north 50, DE 30x70` | all that must compete after the step before, or `nothing` |
+
+`replay` takes histories that pass in memory and plays them on four real validators, where the answers and the published rows decide. It spreads their commands over the command line, Java, the desk's API,
+Python and TypeScript. The last three meet no faults. `./gavel test` ends with a few of these.

@@ -72,6 +72,13 @@ A cluster that never gives the order stores and sends the same bytes. A ledger k
 After an order, a client's first read takes one more request for the placement, and one more roll if its account has moved. A folder keeps the answer.
 If its shard is gone and switched off, that first roll has to time out, which takes up to 9 s once.
 
+## What the ledger checks
+
+A placement has the next number, and so can act only once. One that removes shards also counts the auctions so far, since the consent was given with just those archived.
+The ledger keeps every placement, and an auction is under the one at its listing.
+
+A handover needs a roster whose epoch is one higher, and whose fingerprint covers the old cluster as its predecessor. Each new validator checks the old cluster's certificate on the checkpoint, and that it names the new cluster.
+
 ## Checks
 
 `PlacementTest` takes real processes from 1 shard to 3, to 2 and to 3 again, with traders that keep the first cluster file. It postpones an auction across the first change, and audits the days before the last as one chain.

@@ -481,3 +481,29 @@ With one run at a time, every complaint was traced to those two, but for one mis
 ## Not checked here
 
 Real power loss, several shards on separate machines, and traffic between validators. Secrecy is seen only in what is published.
+
+## Why the limits stay
+
+[The promises](../docs/promises.md) of 6.0.0 have these limits, each with a test that is expected to fail. No design can remove those of the first table.
+
+| limit | why | test |
+| --- | --- | --- |
+| Seven liars can make honest validators sign a false result, or lose a bid. An [audit](../docs/auditor.md) shows the first, and [the receipt](../docs/auditor.md#my-bid-was-lost) proves the second. | Two quorums of 14 may share only those seven. | `LiarsTest` |
+| After the close, six liars can read every bid once 8 honest validators are up, tell anyone some of them, and keep their own part back. The bids are fixed by then. | They may be 6 of the only 14, who must know the amounts to sign the result. | `LiarsTest` |
+| If 14 disks are emptied at once, a bid can be lost, and the shard waits for good. With no liars, 13 lose nothing. | A receipt says that 14 validators have the bid, and they may be those. | `TooManyDisksTest` |
+| Of equal bids that are on their way at the same time, a liar can choose which ranks first. It cannot see their amounts. | Whoever carries or orders a bid can delay it. | `AcksTest` |
+| A cancellation, suspension or revocation that is given without a quorum may come too late. A cancellation is safe once 14 validators hold it, and the command says how many do. The others must also find a quorum by 10 s after the close. | Validators that have not heard of it cannot tell it from none, and must publish. | `CancellationsTest` |
+| After its listed close, a cancelled auction's bids are safe from 6 validators and not 13, until every honest one has logged the cancellation. `cancel` names those that have not. | One that missed it cannot tell 13 liars from an honest quorum. | `CancellationsTest` |
+| If a suspension reached no validator and missed a close, its repeat on another machine names that close, but exits with 0. | Nothing there tells it from a first suspension after that close. | `MissedBarElsewhereTest` |
+
+The rest could be narrowed, but break no promise.
+
+| limit | why no promise covers it | test |
+| --- | --- | --- |
+| A bid that a program has voided with a false [key link](../docs/cryptography.md#key-links) is listed as standing if it is write-only, or if the link is in a second copy of a bid. | The key's holder signed that link against its own bid, and Gavel's clients make none. Whoever could check a write-only link could read that bid. | `UnhonouredReceiptsTest` |
+| If two machines overspend, a charge under a credit limit can leave an acknowledged deposit in a later auction unfunded. | The funds cover only one of the two bids, and the result says truly which. Telling earlier would let validators test a sealed amount. | `UnhonouredReceiptsTest` |
+| A liar can have a bid that was turned away for funds, room or its proof opened after the close, and have it count unless it is withdrawn. | The trader was told `unconfirmed`, and such a bid may count, provided that it counts whole. | `InsidersTest` |
+| The bids on a withdrawn lot are opened with the rest, and a liar that kept its work from before a suspension or revocation can then read the barred bids. | That is after the close, and shows only what would have opened without the order. To sell a lot again with its bids unread, postpone. | `BarredBidsTest` |
+| The exchange can tell single deposits and their times from `held`. | A deposit is no amount, and every validator must see it. | `InsidersTest` |
+| In an auction that 1.2.0 listed, a wrong blind and a lost quorum let an observer compute some bids before the rest. | It takes a liar, and what observers can compute is promised only against crashes. The bids are fixed by then. | `BlindsTest` |
+| Secrets are not wiped from the heap, so whoever can read a process's memory may find keys that it no longer uses. | That reader has the process's live keys too, and so counts as that process. | `SecretsInTheHeapTest` |

@@ -38,3 +38,22 @@ chunks again has to stay. A liar who did that much work would win the same five 
 The simulator can no longer reach the code that combines chunks again, so only `BlindsTest` covers that. `SecrecyTest` tries every
 element that it has heard against every sealed blind, and ran past its five minutes with 16 times as many of each. It then tried
 only the first copies, [until that was mended](bugs/secrecy-test-tried-first-copies.md). The simulator's eavesdropper watches all of them.
+
+## The proof in full
+
+`SealedScalar` makes it, in about 11 KB. The symbols are those of [the manual](../docs/cryptography.md).
+
+1. In each of 256 rounds the validator draws a fresh r. The round's *pad* is p = hash(u, r·Y), read as a scalar, and its
+   commitment is u = r·G and P = p·G.
+2. A hash of Y, the label, Z_j and all commitments picks 16 rounds to keep.
+3. For each other round it shows r, from which anyone computes u and P.
+4. For each kept round it gives a *copy*: a valid ciphertext under the blind's label, with that u and the body z_j + p. Anyone
+   computes P as body·G - Z_j.
+
+The proof holds if those commitments give the same hash. A round is *right* if its P is that of the true pad of its u. A
+round that was shown is right, and a right copy opens to z_j. So a blind with no right copy needs its wrong rounds to be
+exactly the 16 that are kept, which has one chance in C(256, 16), or 2^83, for each hash tried. A liar can spoil some of its
+copies, so the release covers all 16. Only time rests on this proof: a wrong blind would still show when it opens.
+
+The r are random and never derived. A validator that restarts may prove its blind twice, and a round that one proof kept and
+the other showed would give z_j away.

@@ -95,6 +95,13 @@ Handshakes, signatures and extracts [now go first](cold-commands.md), which lets
 
 Accepting a socket, and decrypting and answering a known connection's request on the bids' event loop. Those take idle time away, and so shrink the budget, but only down to its floor.
 
+## The budget in 6.0.0
+
+Handshakes, reads and pushes share one *budget* of processor time. While there are bids, it is half of what they leave, or the idle cores if that is more. While receipts are slow, and during an opening, it is only the idle cores.
+It is never under a sixteenth of the cores. Handshakes and rolls go first and can always have an eighth, since a new command's bid waits for them. But a process that half of its peers say is holding up their receipts keeps only a 32nd of a core, so new clients go elsewhere. Other kinds of read have equal claims, so a flood of one delays only that kind.
+
+A connection that has bid outranks one that only reads, and the newest handshake goes first.
+
 ## Tests
 
 `ReadBudgetTest`, `CoresForReadsTest`, `ConnectionTableTest` and `HandshakeStormTest`.

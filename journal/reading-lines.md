@@ -69,3 +69,16 @@ that they have dropped.
 
 If all 40,000 traders read twice in the last 90 s, a validator gives about 590 answers a second. At 230 µs that is 14% of one core. This is worked out
 and not measured, and it leaves out the handshakes: a trader now connects to 14 validators where a bid needed a few.
+
+## Sums and skipped books
+
+These extend [the question for an account's entries](../docs/wire-format.md#an-accounts-own-entries). A slot's *prefix* is its first 8 bytes, and its *group* is its first byte. `hasLines` is false in an auction listed before 4.0.0.
+
+An account that knows many entries need not list them all. A question with no groups gets `sums`: a `long` for each of the 256 groups.
+It is the sum, over the group's distinct prefixes, of SplitMix64's finalizer applied to `prefix + salt`, all modulo 2^64. Draw a fresh salt
+for each question, and then ask only about the groups whose sums differ from your own. Group `g` is bit `g mod 8` of byte `g / 8` of `groups`, counted from the lowest bit.
+
+With `?since=REVISION`, the entries and the sums leave out the members of sets that have a lower revision. The highest revision thus shows the commits alone among the sets, and a book's own then shows its rows.
+`&lots=HEX` exempts some lots from that: bit i, lowest first in each byte, stands for the positions that are i modulo 1,024.
+Rely on such a read only if that book is whole and its commit has a receipt, and no plain bid or conditional change reaches below it.
+`&set=REVISION` exempts one revision too, or none if it is 0. With it, `since` also leaves out single entries, but no commit or plain bid. Such a read tells only of the exempt lots.

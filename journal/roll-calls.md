@@ -3,7 +3,7 @@
 ## The problem
 
 In 5.0.0 a trader read its entries and the time from 14 validators, and its account and the auctions from 7. A cold command made 114 requests on 14 connections, a warm instruction 43, and an idle desk 153 a minute.
-A day on which every account read missed 50,220 timely bids. [The architecture](../docs/architecture.md#rolls) has what replaced that, and why it is safe.
+A day on which every account read missed 50,220 timely bids. [The architecture](../docs/architecture.md#rolls) has what replaced that, and [the protocol below](#the-protocol-in-600) why it is safe.
 
 ## Designs
 
@@ -157,6 +157,44 @@ A desk with no page has no prompt watch, so its `end` still asks 7 validators fr
 - In an outage no roll can be made, and the validators that answer can still show entries.
 
 `LeafIndex` is no part of the search: admission finds copies with it. `HeadTable`'s index of keys also serves the audit, which has no table of entries.
+
+## The protocol in 6.0.0
+
+    client               validator 5                  every process of the shard
+      |-- key and nonce ---->|                             |
+      |                      |-- call: all the askers ---->|  notes its time, its tips and its lock
+      |                      |<-- a vote for one root -----|  works out a leaf for each asker
+      |<----- extract -------|                             |
+
+A leaf has the asker's salt and key, the account's funds and keys, and for each lane a hash chain of the certified entries that name those keys. The signed statement also has the auctions.
+An *extract* is one leaf, its Merkle path, 14 votes, and the entries that the asker lacks. The votes' times are the validators' time. A trader that *watches* asks once, and is pushed an extract every 12 s. A desk gets one at each change too, but from two minutes before a close each validator pushes only 25 changes a second.
+
+From 15 s before a close until the settlement programs get no push, and from 5 s before it a validator serves only 64 desks a second. The next push has the settled auction's whole cut.
+A reader who waits for a late result is shown one shared extract, in which the auction has not ended, and so has no cause to try other validators.
+
+If an asker is bidding, the signers' tips give different leaves. The caller then names its own tips, which by now have passed theirs, and they sign again. Nothing is stored, no vote or ack waits for a roll,
+and a cluster that nobody asks does nothing. A client that gets no extract asks a quorum itself, unless validators are busy with a close. So does one that reads an ended auction which it has not watched, or lacks thousands of entries.
+
+### Why one validator cannot mislead
+
+When a call arrives, an honest signer notes its clock, its highest certificate in each lane, and the highest block that it is locked on. Every vote that it gives for that call bears that time,
+counts each lane at least that far, and comes from a ledger that has that block. Outside the first shard it [catches up with a quorum](../docs/architecture.md#the-control-log) instead of noting a lock.
+Once it has the shard's cut it counts exactly that, since the cut has every receipt.
+
+| an extract that verifies | because |
+| --- | --- |
+| was signed after the question | The leaf has a salt that follows from the asker's fresh nonce, and a signer takes its notes when it first sees the salts. |
+| has every entry with a receipt by then | The receipt's 14 ackers and the 14 signers share an honest process. An ack needs the batch's certificate, so that process counted the batch. The client hashes the entries up to the signed chain, so none can be dropped or swapped. |
+| reflects every order that was confirmed by then | The 14 that locked its block share an honest process with the signers in the same way, and all signers agree on the leaf. |
+| does the same up to its *earliest* vote's time | The shared process took its notes no earlier. A push has no fresh nonce, so this is its date. A liar can only make it look older. |
+| gives a time between the question and the answer | The 7th latest of 14 times lies between two honest clocks, which were read after the question. |
+| shows a revoked key nothing | A leaf is worked out from the ledger for the key that asked, at each push anew. |
+| shows nothing of a rival | The path has only hashes of leaves whose salts are secret, and new for each push. Its length tells how many asked that validator at that moment. |
+
+Chains take every entry that names the key, so a roll waits for no check of signatures, and the client discards forgeries. A process that has not refilled a lost disk may have forgotten an ack, and is one of the 6.
+
+A liar can still refuse, or hold an extract back. The client then asks another after 0.25 s, or after 0.6 s if that one says that it is at work. A watcher carries the first extract's time on by its stopwatch, sees by that how old each push is, and leaves a validator that falls 30 s behind, or for a desk 5 s. Around a close it waits longer.
+No command relies on a push, which may be old or come twice. It only adds entries and moves auctions forward. If its funds or keys differ from the folder's, the client asks anew, as a command that checks bids always does.
 
 ## TypeScript
 

@@ -101,6 +101,18 @@ Each is one run, and nothing was lost in any. Both runs on separate machines mis
 - On the slow machine, the workers were not among the nine busiest threads for the first 22 s. The core thread, the peers' threads and the tunnel were, and much of their work was 13 waiting peers asking for combinations. Those questions have since been cut, and rows wait for the shares.
 - Not built: shares for the heads that the survivors name, before any filing. It would take the refill off the path to the unlock, but a member would then vouch for heads that it has not derived, which bears on secrecy.
 
+## The rules of a move
+
+Peers store a move and pass it through the shard and along the tree, and validators give it to their clients.
+
+- **One process counts.** The old one may be only paused or cut off. Peers register one start for each boot number, so the two cannot share a number, and the rule for votes in flight does the rest.
+  A machine that hears of a move away from it stops voting and serves its disk, until its administrator tells it to take over again.
+- **A spare costs a liar,** as any empty disk does. Six liars and eight honest processes may have acked a bid. If the eight are cut off, a spare for one of them completes a quorum that does not know it.
+  So silence, which liars can arrange, never starts a takeover: the organisation must say that its machine is gone. Of a spare's 13 peers only one may be refilling too, so spares bring back a shard of 12, and no smaller one.
+- **An old machine that still runs** stops voting and hands over all that it has promised, before the new one says anything. That takes no liar's place, if it stays on until the new one has refilled.
+
+A spare fetches settled auctions only once a close that is near has settled.
+
 ## What was considered
 
 | option | why not |

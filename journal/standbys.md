@@ -130,6 +130,18 @@ Three handshakes that nobody answers count too. Dead validators alone give no si
 With the budget, and with rarer rolls, the next real day did not collapse. It missed 3,852 bids when calm and 973 with 7 gone. In the latter, 621 were cold commands'. By reading, their handshakes and rolls wait for the sixteenth of the cores that reads keep,
 and each dials up to four validators since it cannot tell a busy one from a dead one. TCP's own handshake could tell it that, and is the next thing to try.
 
+## The rules for copies
+
+In the last 90 s a client also gives each request to a *standby*. That second validator holds it unread, and takes it only if the first falls a whole tick behind the quorum.
+So a validator that stalls costs its bids two ticks. While receipts are slow, clients send none.
+
+A validator answers at once with a *notice* that it has taken an entry. The notice tells how long receipts now take, and which validators are late in the ticks, so that clients neither add
+copies to a slow cluster nor bids to a starved validator. If the notice or the receipt is late, the client sends the same bytes to other validators.
+One that finds those bytes in some lane merely waits for that batch's acks, so the copy costs no disk and no share. If the acks are overdue, it puts the entry in its own lane.
+A stopped or dishonest validator can therefore delay a bid, but cannot keep it out.
+
+A validator that refuses entries as `closed` has six peers sign that too, for many entries at once, so a late client need not ask any other.
+
 ## Connections and lost packets
 
 - **A request waits for whichever connection opens** (`Berth`). A large book used to give 1,024 entries to each validator that it dialled, and a third of those were dead. A first bid went to one of its two handshakes blindly. No day of books has been timed with this.

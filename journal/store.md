@@ -81,3 +81,32 @@ fired in none of those 366 starts or of 369 more with the fixes, which followed 
 It looks only before the oldest log file, so it would miss the loss of a middle one of three. A [log of our own](write-ahead-log.md) has since replaced it.
 
 79e2e59 has the fixes. A process that leaves an auction to its peers' archives keeps what it had already copied of it, and `archive` passes over that.
+
+## The JSON formats
+
+| format | file | holds |
+| --- | --- | --- |
+| `gavel-member` | `NAME.member.json` | one organisation's name, public keys and endpoints |
+| `gavel-order` | | a draft of one of the exchange's orders, with its signatures so far |
+| `gavel-roster` | | the members, quorum, shard count, epoch, edition of the rules, predecessor and the exchange's key |
+| `gavel-cluster` | `cluster.json` | the roster, the shared public key, a fingerprint over all but the addresses, and the shards of the last placement that was accepted |
+| `gavel-placement` | | shards, their addresses and pins that the exchange [has drawn up](../docs/exchange.md#shards-and-pins) |
+| `gavel-validator` | `validator-N.json` | one process's paths and shard |
+| `gavel-key` | | secret: an account's or the exchange's signing key |
+| `gavel-account` | `account.json` | the name of a trader's account. [Its folder](../docs/storage.md#an-accounts-folder) also has keys, outboxes and caches |
+| `gavel-receipt`, `gavel-row-proof` | | one bid's receipt, or the proof of its row in place of a lost one, for an [auditor](../docs/auditor.md#my-bid-was-lost) |
+| `gavel-pass`, `gavel-export` | `export.json` for the latter | an auditor's pass, and the head of [an export](../docs/auditor.md#the-export-format) |
+| `gavel-audit-chain` | | an auditor's record of [the audits that passed](../docs/auditor.md#the-chain) |
+| `gavel-identity` | `keys/identity.json` | secret: the Ed25519 signing key, and the P-256 TLS key with its certificate |
+| `gavel-share` | `keys/share-EPOCH-ID.json` | secret: a key share, with its cluster file and the ceremony's transcript |
+| `gavel-ceremony` | `keys/ceremony-ID.json` | secret: an unfinished ceremony. It is deleted at the end. An aborted one's stays, so that a repeat says nothing new |
+| `gavel-encrypted` | that of the file it holds | [one of those secret files](../docs/administrator.md#encrypted-keys) under AES-256-GCM, keyed by Argon2id (64 MiB, 3 passes) |
+| `gavel-key-backup` | | the identity and shares, encrypted in the same way |
+
+## Details of the store
+
+Every key but `owner` is a table's name followed by its parts, in the wire encoding. The write-ahead log is overwritten in a ring, which makes a commit one write and one `fdatasync` of blocks that already exist.
+A start replays it up to the first record that is missing or damaged. Commits with 128 KiB of batches or more go to segments.
+
+`unarchive` checks every entry's CRC before it writes any, and the next start undoes one that was interrupted.
+The rows of an auction with a divisible lot stay in the store, since they name the winners. A new disk gets those from its peers. Where the store lacks them, `archive` copies them in from the files in its folder.

@@ -3,7 +3,7 @@
 Since 6.0.0 [nothing is stored without the time](no-instruction-without-the-time.md). This entry has the design that lost.
 
 Three rounds of wrong payments had one root on the client's side. A trader names a bid, and each machine guessed its line. Each fix added a better guess.
-This entry is the client's half of the change that ends that. The tally's half is [the rule on marks](../docs/results.md#marks).
+This entry is the client's half of the change that ends that. The tally's half is [the rule on marks](editions.md#marks).
 
 ## Every bid has its own mark
 

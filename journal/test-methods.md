@@ -196,3 +196,137 @@ steady quorum that acknowledges nothing fails too. Other missed bids are only a 
   in a day with no `faults.csv`, `rehearse validators --again` starts on the surviving data.
 - The order of two bids from different load hosts is checked only through their stamps, to within the clock slack. A
   `copied` row whose original is on another load host copies a second sealing of that row.
+
+## What shows each promise
+
+The numbers are those of [the promises](../docs/promises.md) of 6.0.0. The checks are made on the record of a rehearsal with the named faults.
+
+| promise | tests | invariants | checks |
+| --- | --- | --- | --- |
+| 1 | `AdmissionTest`, `VotesTest`, `AcksTest`, `CopiesTest`, `ClosingTest`, `LastReceiptsTest`, `InheritanceTest`, `HostilePeerTest`, `RecoveryTest`, `TakeoverTest`, `CertificateTest`, `StoreTest`, `BiddingTest` | `receipts-are-revealed`, `one-certificate-per-place`, `one-process-counts`, `certified-stays-stored`, `late-acks-follow-the-cut` | `saved` and `refused`, under `split_close`, `isolate_spare`, `kill_entry`, `kill_all_before`, `kill_all_after`, `old_disks`, `empty_disks`, `replace_disks` and `liars` |
+| 2 | `SecrecyTest` (13 validators and the exchange against 8 real processes), `Tdh2Test`, `CeremonyTest`, `GateTest`, `BlindToAmountsTest`, `NewerKeyTest` | `sealed-until-the-close-entry`, `only-the-cut-opens` | `sealed`, under `skew_ahead` and `no_quorum`. A rehearsal sees only what is published |
+| 3 | `AllOrNoneTest` (real processes crash at each step around the unlock), `BlindsTest` | `all-open-or-none` | `sealed`, under `kill_all_after`, `no_quorum` and `bad_blinds` |
+| 4 | `LineRulesTest`, `TallyingTest`, `OpeningTest`, `LiarsTest`, `EvidenceTest`, `VouchersTest`, `AgreementTest`, `ReaderTest`, `AuditTest`, `LyingQuorumTest` | `results-match-the-model`, `ranks-follow-time`, `stamps-follow-honest-clocks`, `one-log`, `answers-verify` | `winner`, `status` and `order`, under every schedule. `false_word` has forged bids that 6 liars vouch for |
+| 5 | `ClosingTest`, `VotesTest`, `RoomTest`, `ClientPolicyTest`, `ApiTest` | `revealed-was-certified-in-time`, `receipts-come-in-time`, `lanes-grow-only-by-bids` | `closed`, under `skew_behind`, `liars`, `split_close` and `quorum_returns` |
+| 6 | `AdmissionTest`, `DepositsTest`, `LineRulesTest`, `LedgerModelTest`, `MarketTest`, `AccountsTest` | `money-matches-the-model` | `status` and `money`, under every schedule |
+| 7 | `AgreementTest`, `OpeningTest`, `RestartTest`, `StallingTest`, `RehearsalTest` | `progress`, `nothing-throws` | `progress`, under `kill_spare`, `kill_successors`, `silence_spare`, `hung_links`, `slow_few`, `full_lanes`, `missed_rush`, `liars` and `quorum_returns`. `sealed` and `money`, under `no_quorum` |
+| 8 | [the oracle](../docs/oracle.md), `HistoriesTest`, `TradersLifeTest`, `RunningProgramTest`, `TimingTest`, `WaitingForAQuorumTest`, `WaitingDeskTest`, `OutageFoldersTest`, `DeadConnectionsTest`, `OutdatedEntriesTest`, `SixLiarsTest`, `ExtractsTest`, `LineRulesTest`, `BookTest` | `confirmed-values-hold`, `reads-have-every-receipt`, `extracts-are-current`, `retired-forms-stay-out` | `status`, on a day with `--amend` |
+| 9 | `BarsTest`, `HeldBarsTest`, `BarredKeysTest`, `RevokedKeyRefillTest`, `RevocationTest`, `LostQuorumTest` | `barred-keys-win-nothing`, `bars-come-before-cuts`, `bars-are-not-backdated` |  |
+
+These are the gaps.
+
+- A rehearsal kills processes, and the operating system keeps what they wrote. The simulator loses unsynced writes, and
+  `StoreTest` tears them. Power has been cut only on virtual machines, whose direct writes survive it ([the runs](figures-before-ticks.md#power-cuts)).
+- Only the faults in [Performance](../docs/performance.md) and [Sizing](../docs/sizing.md) have run on separate machines. The other fault
+  rehearsals have run on one machine, with one clock and no network delay.
+- `replace_disks` does not wait for refills. It stays within the fault model only if the machine keeps up.
+- A rehearsal's liars act together only in `false_word`, where they put forged bids in their lanes and vouch for them. Liars who
+  agree on false amounts, or on holding up the opening, have run only in tests and the simulator.
+- A rehearsal's partitions act inside the validators' processes. A silent validator's kernel still accepts connections and
+  acknowledges packets.
+- No test in `./gavel test` fills a disk, and the simulator only stops a disk's syncs and never archives. Full disks, failed
+  writes and kills during archiving have been tried outside it, on 4 to 7 local validators with tmpfs folders and file size
+  limits, and no receipt was lost. No failing device has been tried, nor a sync that fails after its write succeeded.
+
+## A simulated day in 6.0.0
+
+Every tenth day has 21 validators, and the rest have 3 to 9, which are cheaper. About three days in ten have several shards. A day holds one to three auctions, and the first has 100 to 140 entries,
+nearly all sent in the last 1.8 s. They tie, overspend, change each other in any order, and come late or forged. Meanwhile the exchange credits, suspends, revokes and cancels around the close.
+On half of the days it also gives an order, which may enrol a trader, whenever an auction reaches a stage. Clients then read every account and repeat entries in all of the day's auctions.
+On about one day in thirteen the cuts are held up for 10 to 30 s, while the exchange makes up orders, dates them before the close and hands them to the liars.
+On one day in twelve each account has an allowance of three bids at most, and commits are also sent ahead of their sets.
+
+So few entries would never reach the paths that begin in a rush, such as a full batch. Six days in ten therefore draw small values for the core's `Threshold` sizes, which a real process cannot change.
+The core reports each such path as a `Mark`, and `SimulationTest` fails if its days miss one.
+
+One day in six has *grid faults*: the exchange amends and curtails lots at every stage, and some of its refunds exceed the charge.
+One in five has *several keys*: the exchange grants and revokes keys and replaces its root at every stage, and a thief tries orders under any one of them.
+
+### Upgrades
+
+In each 100,000 seeds, those from 80,000 on begin under one of [the older editions](../docs/ledger.md#editions-of-the-rules). `--from 80000` runs them.
+All processes stop during the first auctions and start on the new release, and one to three more auctions are listed at about the block that adopts its rules. The model judges each auction by the rules of its listing.
+The earlier auctions get plain bids and conditional changes, which the liars try to smuggle into those of the newest rules on any day.
+At the end every honest process is healed and must catch up, and the new rules must hold by then.
+
+### Placements
+
+The seeds from 70,000 to 79,999 add or remove shards, and pin accounts. The exchange gives that order at every stage of the first auctions until the log takes it, and hands the liars one that has no consent.
+More auctions follow, in which a tenth of the bids are sealed for the former shards.
+
+### Faults and liars
+
+All day, messages are lost, repeated, reordered and delayed by up to 3 s. Processes crash, pause, lose packets and are cut off, one way or both. Their disks slow down, fill up, are emptied or are put back from old copies, and their clocks jump by up to 90 s.
+A fault may also strike as an ambush, in the instant after a process has sent a certain message, since random times would seldom hit so narrow a window.
+
+Three days in seven have *takeovers*. A spare replaces a machine that is dead, or only paused or cut off, or that runs on or restarts beside it. Two spares may race or share an address,
+running machines hand over, and liars announce false moves.
+
+Half of the days have liars. `gavel.rehearsal.lies.Liar` wraps an honest core's `Host` and holds its identity key, so the validator itself needs no switch for lying.
+They spoil shares, propose rival batches and blocks, hide bids, vote after the close, make false cuts and garble messages at random. The enum `Lie` describes each lie.
+
+One day in five has a *cabal*, which is as many liars as the cluster tolerates, pooling their keys and all that they hear. They may vouch together for forged bids, or all sign the same wrong amounts. `Scheme` lists what they try.
+
+The checks judge what liars could have done, and not only what they did. For example, two rival batches break an invariant as soon as both have the votes for a certificate, with every liar counted for both.
+After each result it also audits one validator's evidence, and fetches its shares of every lot.
+
+## A rehearsal in 6.0.0
+
+| `flaw` | what is sent |
+| --- | --- |
+| (empty) | an ordinary bid. Its amount may exceed its deposit, and its deposit the funds |
+| `resend` | an ordinary bid, and the same bytes to two validators drawn at random, 0 and 500 ms later |
+| `bad_signature` | a bid or a withdrawal whose signature does not verify. It overrides nothing |
+| `copied` | the ciphertext of the nearest earlier ordinary row that has an amount, under this row's account and lot, well signed |
+| `unopenable` | a well-signed bid with a valid proof, whose content does not decrypt |
+
+`--scale 0.667 --seconds 10 --steady` is a level 100,000 bids a second. On a real day a `command` does what `bid place` or `bid withdraw` does, or `bid put` to go back to an earlier amount, and the load host logs the steps of one that takes over 2 s.
+A `process` gives its withdrawals and fetches its awards as a `command` does.
+No trader would send a row that has a flaw, is part of a set, or exceeds its deposit. Those rows and the rest of their lines, about 3%, go *raw*, as on a bare day.
+
+A rehearsal starts its own main class, which wraps the node's clock, network and sockets. The log's leader is looked up once, just before the first fault that names it.
+
+| `action` | effect on every process of the named validators |
+| --- | --- |
+| `fence` | freeze the processes of the named `shards` for good. The plan then gives each validator a [spare](../docs/administrator.md#a-spare), whose fencing command confirms these alone. Results are due in 30 s if two spares can make a quorum |
+| `lose` | lose `value` in 1,000 of the packets that arrive or go to clients. As in TCP, a loss holds up its connection until three more packets follow, or for 200 ms |
+
+With the lie `sit` or `sit_with_notice`, a validator takes entries and never answers.
+
+| file | content |
+| --- | --- |
+| `summary.json` | the verdict, the figures below, and each process's CPU time and peak memory |
+| `history.csv` | when each row was sent and answered, and its answer |
+| `awards.csv`, `effort.json` | on a real day, each account's awards, and the traders' traffic and CPU time |
+| `revealed.csv`, `results.csv`, `balances.csv` | the verified rows, each validator's results, and the accounts' money at the end |
+| `faults.csv`, `logs/` | the faults, with the leader named by number, and the validators' logs |
+
+| figure | meaning |
+| --- | --- |
+| `rush_wait_to_400_ms`, `missed_bids_to_400_ms` | the same for bids due at least 400 ms before the close, with faults or without |
+| `receipts_only_from_result` | timely bids whose receipt came only with the result. They are not missed, but count as very long waits |
+| `last_safe_moment_ms` | until when every 10 ms had 99.9% of its bids acknowledged without waiting for the result |
+| `real.traders` | the missed bids and waits of each kind of trader, and its requests and connections for each row while bidding lasts. Cold commands count in `missed_bids`, but not in the whole day's waits |
+| `real.awards` | how long after the result half of the accounts, 90% and all had their verified awards |
+| `real.load_hosts` | each load host's CPU time. If `busiest_cores` nears `cores`, you have measured the load host |
+| `generator_lateness` | how late rows were sent. It is part of every wait, so if it is large, you have measured the generator |
+
+For each seed, this plays an auction of 80 s on 7 validators, in which 36 accounts bid from two folders each, through `Trader` and the command line. A third of their calls are direct instructions. Meanwhile validators are killed, paused, cut off and given empty
+or old disks, and an account is suspended. Four consecutive seeds cover its four faults at the close. In every other four, from 4 to 7, a spare takes a process over in one of four ways, and the old machine runs on or wakes later. A checker with rules of its own then holds every answer to the published rows and balances, and the command fails at a breach, or if fewer than 1,000 bids counted, as on a busy machine.
+
+`list` enrols the accounts, waits for the warm-ups and starts the day. `merge` writes `summary.json`, and fails the day if a report is missing, but still judges the rest.
+The order of two bids from different load hosts is checked only to within those 100 ms.
+
+If you rent the machines, prepare the plan beforehand with any name for `--hosts`. `rehearse move` then puts in the real names within seconds, although it cannot change the number of shards.
+One cluster can play several days. With `prepare --days 2` it plays the workload twice, and only the second time with its faults. Each `--then DIR` adds another workload with the same accounts.
+Repeat `load`, `list` and `merge` with `--day 2`, and so on. A validator that one day leaves killed stays down.
+
+`benchmarks/many-machines.sh` plays three tenfold days: a calm one, one with a tenth of the machines gone (`workload --vanish-tenth`), and one on which that breaks a shard's quorum (`--short-by`).
+
+| where | step |
+| --- | --- |
+| your machine, beforehand | `prepare plan 41`. To try two shards with the same load on each, `prepare plan 2 20` |
+| your machine, with 1,000 hosts' names on standard input | `place plan run 117`, and then copy the build and `run` to every machine |
+| every machine | `start run HOST DATA OUT` |
+| the last 118, which are the load hosts and the exchange | `day run HOST DATA OUT 1`, and then days 2 and 3 |
+| your machine, with every `OUT` gathered | `merge run 1 REPORTS`, and the same for days 2 and 3 |

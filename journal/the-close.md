@@ -78,6 +78,36 @@ It ran three validators with a quorum of two, which has no witnesses, so key che
 In flight recordings of seven validators, deoptimisations in the 1.5 s after the close fell from 72 to 11, and classes loaded from 53 to 3. The warm-up took 63 s instead of 43 on a busy machine.
 On separate machines the compiler still used 0.17 to 0.47 of a core after the close.
 
+## The tree of winners
+
+A leaf has one winner, the next winner's name and a hash of the first one's wins. `Trader.awards` waits for it at one validator. In an auction of 2,000 lots it asks at a random moment from 0.4 to 1 s after the close, and sooner in a smaller one.
+Validators keep the tree in memory: for their last eight auctions, or with divisible lots until 10 s after the settlement. They make none for a shard with over 2.5 million bids on divisible lots.
+
+## The steps that a process logs
+
+The result and the rows can be read as soon as a quorum has signed the result. Balances change a little later, at the settlement, once a quorum of every shard has stored its rows.
+Each process then logs when it reached each of these steps, in ms after the close. The metric `gavel_close_step_seconds` has the same times as they come.
+
+| step | the process | if it is late, look at |
+| --- | --- | --- |
+| `seal` | has stopped voting | its core thread |
+| `report` | has waited for the last votes, and sent its report | how long receipts take, its disk |
+| `reports` | has an attested cut of its shard | the clocks, the network, the disks |
+| `close_entry` | has the close entry | the log's leader, and the slowest shard |
+| `batches` | holds its shard's cut, with the signatures checked | batches that it had to fetch, its processors |
+| `heads` | knows which bids need shares | its processors |
+| `rows` | has judged the funds and hashed the rows | its processors |
+| `combined` | has the combined shares of its whole cut | share work left over from bidding |
+| `held` | has a quorum's word that its shard's cut is combined | share work left over from bidding, at the slowest of a quorum |
+| `unlock` | has the unlock | the log's leader, and the slowest shard |
+| `blinds` | has opened the blinds | `unlock` and the clock, at the slowest of a quorum |
+| `keys` | has opened every head | the network, its processors |
+| `amounts` | has followed the links to every amount in its shard's cut | its processors |
+| `vote` | has signed the result or, outside the first shard, its tally | the slowest shard below its own |
+| `result` | serves the result | `vote` at the slowest of a quorum |
+| `stored` | has its rows on disk | its disk |
+| `settlement` | has the settlement | `stored` at the slowest of a quorum |
+
 ## Counted, and not built
 
 | idea | why not |

@@ -114,3 +114,13 @@ one run each. *Queued* is the median from a bid's arrival to its batch, in the l
   not in packets. Its timers were set for an 80 ms receipt, so at the peak nearly every bid sent two copies ([the client's policy](client-policy.md)).
 
 [Shorter ticks](shorter-ticks.md) has the later work on the peak. [The review](tick-review.md) lists the holes that an independent reader found, and [room](room.md) has the limits.
+
+## How acks agree on a stamp
+
+Processes may collect different votes for one batch, yet a receipt needs q acks of the same stamp. So the lane's owner writes an estimate in the batch's header, which is its *aim*, and each process rounds its own stamp up
+to the aim or to a step of 16 ms after it. The owner then *records* its own certificate's stamp in a later header, which the others check. If their acks differed, they ack again by that record.
+
+A batch's final stamp is never later than its receipt's, and a process dates its votes after every stamp that it has acked.
+So within a shard, a bid that is sent after another has its receipt ranks behind it, even if the clocks differ.
+
+On full cores, the checks of other lanes' signatures yield to slow receipts in the last 2 s.

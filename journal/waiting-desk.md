@@ -65,3 +65,20 @@ A preview at first named every instruction that waited, and so [overrode rows th
 - A desk that was started in the outage has no time, and learns of the close only when the validators are back.
 
 **Tests.** `BacklogTest`, `WaitingDeskTest`, and `outage.test.ts`, `unconfirmed.test.ts` and `desk.test.ts` in a browser.
+
+## What becomes of a waiting instruction
+
+| if | then |
+| --- | --- |
+| you press *Drop* | It is never sent. If the desk had just begun to send it, the page says so. |
+| you want to correct a new bid that waits | Drop it, and give it again. |
+| a row has a line that an earlier file or book of yours fills first | Nothing of it is sent, and it is previewed again. |
+| an instruction fails or is dropped, and *place again* waits behind it | No bid is placed again, so none returns at an amount that you meant to change. |
+| the auction closes or is cancelled first | Nothing is sent. |
+| another machine changes one of its bids meanwhile | Nothing of it is sent, so it overrides nothing that you have not seen. |
+| the desk stops | Nothing is sent, and a new desk knows nothing of it. If the desk was killed, the page can only say until when it had sent nothing. |
+| 100 instructions or 400,000 rows already wait | A further one is refused until you drop one. |
+
+To take back from another machine what waits in a desk that you cannot reach, use `bid replace`, `bid withdraw` or `bid set`. A row of `bid send` that stands already is no change, and stops nothing.
+
+If an instruction waited and then failed, every page of that desk says so until you dismiss it.

@@ -65,3 +65,14 @@ for a warm program's book, and 3.2 to 3.8 s and 5.0 to 5.4 s for a command's. In
 `bid list` still reads every book, as does any command after a postponement, and a running program keeps them all in memory.
 
 Sweeps add 0.25 to 0.5 s of one thread's time to the tally of 1.5 million entries in books (`TallyTiming BOOKS`). The first form read each member's row and took 1.1 to 1.4 s.
+
+## What a book with no commit holds
+
+| of | it holds | until |
+| --- | --- | --- |
+| funds, at validators | nothing. They take its rows and its commit if the whole book fits the funds in place of the bids that it ends | |
+| funds, on the trader's machines | what it would need beyond those bids, so that nothing else spends that before its commit | a later book is set in that auction. On the sender's machine it also ends with the answer that the book was not set |
+| the allowance | nothing | |
+| [the room](../docs/sizing.md#room-for-each-account) | an entry for each row, but none of the room for withdrawals | the auction ends |
+
+So a new book never needs funds beside the old bids or a stopped book, and can move deposits from lot to lot. A commit needs funds beside the bids that it leaves standing, such as later ones.
