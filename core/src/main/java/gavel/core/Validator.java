@@ -415,7 +415,11 @@ public final class Validator {
                 run(it.auction())
                         .ifPresent(run ->
                                 heldInquiry.onAnswer(sender, it, run.lanes().inheritance()));
-            case HoldingsMessage.AskLastTips(Digest auction) -> cancelled.onAsk(sender, auction);
+            case HoldingsMessage.AskLastTips(Digest auction) -> {
+                if (sender == self.validator() || !recovery.isCopyingFormer()) {
+                    cancelled.onAsk(sender, auction);
+                }
+            }
             case HoldingsMessage.LastTips it -> cancelled.onTips(sender, it);
         }
     }

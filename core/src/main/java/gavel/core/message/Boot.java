@@ -20,6 +20,9 @@ import java.util.function.BooleanSupplier;
 public record Boot(@Added Optional<Start> start, int validator, int number, Signature signature) {
     private static final Domain SIGNED = new Domain("boot");
 
+    /** A shard that is added again counts its boots anew, so those of its former processes must not pass for its own. */
+    private static final Domain IN_ADDED_SHARD = new Domain("boot-in-added-shard");
+
     /**
      * What sets one start apart.
      *
@@ -52,7 +55,9 @@ public record Boot(@Added Optional<Start> start, int validator, int number, Sign
     }
 
     private static Digest signed(Cluster cluster, int shard, int validator, int number, Optional<Start> start) {
-        return start.map(it -> SIGNED.hash(cluster.id(), shard, validator, number, it))
+        Digest boot = start.map(it -> SIGNED.hash(cluster.id(), shard, validator, number, it))
                 .orElseGet(() -> SIGNED.hash(cluster.id(), shard, validator, number));
+        int since = cluster.addressesSince(shard);
+        return since == 0 ? boot : IN_ADDED_SHARD.hash(boot, since);
     }
 }

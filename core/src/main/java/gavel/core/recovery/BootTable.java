@@ -45,7 +45,7 @@ final class BootTable {
                 .toList();
         Checks checks = new Checks(self.cluster());
         List<BooleanSupplier> verdicts = news.stream()
-                .map(boot -> boot.check(self.cluster(), self.shard(), checks))
+                .map(boot -> boot.check(whereabouts.moves().cluster(), self.shard(), checks))
                 .toList();
         for (int i = 0; i < news.size(); i++) {
             Boot boot = news.get(i);

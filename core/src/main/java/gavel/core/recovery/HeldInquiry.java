@@ -50,6 +50,7 @@ public final class HeldInquiry {
     /** A disk that was empty and has yet to be filled may have held them, so it says nothing. */
     public void onQuestion(int sender, AskHeld ask) {
         if (recovery.refilling()
+                || recovery.isCopyingFormer()
                 || answering.get(sender)
                 || ask.batches().size() > MAX_BATCHES
                 || !recovery.registers(sender, ask.boot())) {

@@ -174,6 +174,11 @@ public final class Recovery {
         return succession.isUnderWay();
     }
 
+    /** Whether a running machine may hold what this one has yet to copy. This one does not count as faulty, so it must tell no peer what it lacks. */
+    public boolean isCopyingFormer() {
+        return succession.waitsForFormer();
+    }
+
     /** The peers' memories are on this disk. */
     public void inherited() {
         succession.inherited();
@@ -302,8 +307,9 @@ public final class Recovery {
         return runsHere() && !succession.mayMove() && !succession.lacksFormersMemory();
     }
 
+    /** One that has yet to get all that its own old machine holds has too little to hand on. */
     private boolean answersSuccessor(Ask ask) {
-        return !succession.lacksFormersMemory() && (ask.boot().isEmpty() || succession.bequeath());
+        return !succession.waitsForFormer() && (ask.boot().isEmpty() || succession.bequeath());
     }
 
     private boolean runsHere() {
@@ -318,7 +324,7 @@ public final class Recovery {
                         .limit(1)
                         .anyMatch(boot -> boot.number() == own.number()
                                 && !boot.start().equals(own.start())
-                                && boot.check(self.cluster(), self.shard(), new Checks(self.cluster()))
+                                && boot.check(whereabouts.moves().cluster(), self.shard(), new Checks(self.cluster()))
                                         .getAsBoolean());
     }
 
@@ -355,7 +361,8 @@ public final class Recovery {
         int number = self.boots().of(self.validator()) + (hasMoved ? STEP_OF_A_MOVE : 1);
         Boot.Start start = new Boot.Start(
                 self.host().random().nextLong(), whereabouts.moves().of(self.validator(), self.shard()));
-        Boot boot = Boot.sign(self.cluster(), self.shard(), self.validator(), number, start, self.identity());
+        Boot boot = Boot.sign(
+                whereabouts.moves().cluster(), self.shard(), self.validator(), number, start, self.identity());
         onHeard = onLogHeard;
         formersReply = Optional.empty();
         boots.learn(List.of(boot));

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.message.Boot;
 import gavel.core.message.HoldingsMessage.AskHeld;
+import gavel.core.message.HoldingsMessage.NotHeld;
 import gavel.core.message.LogMemory;
 import gavel.core.message.Memory;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Tell;
 import gavel.protocol.Address;
+import gavel.protocol.Cluster;
 import gavel.protocol.Move;
+import gavel.protocol.Placement;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Validator 1 of 21 has a second process. The test plays that one, and the other validators. */
@@ -96,6 +101,54 @@ class TwoProcessesTest {
         assertThat(host.take(Ask.class)).isNotEmpty().allMatch(ask -> ask.boot().isEmpty());
     }
 
+    @Test
+    void aSuccessorSpeaksOfWhatItHoldsOnlyOnceItHasCopiedTheRunningMachine() {
+        Move running = move(1, "running");
+        whereabouts.learn(List.of(running));
+        Recovery.takeOver(host, Leave.of(Takeover.RUNNING, whereabouts.moves(), self.peer()));
+        host.runMs(0);
+        Recovery recovery = start();
+        answer(recovery, running.address());
+        answer(recovery, running.address());
+        assertThat(self.active()).isTrue();
+        recovery.inherited();
+        recovery.refilled();
+        Boot peers = Boot.sign(self.cluster(), 0, 21, 1, new Boot.Start(7, Optional.empty()), ALL.identity(21));
+        Runnable ask = () -> {
+            new HeldInquiry(self, recovery).onQuestion(21, new AskHeld(peers, Digest.ZERO, List.of()));
+            recovery.onMessage(1, move(3, "next").address(), new Ask(Digest.ZERO, Optional.empty(), Optional.empty()));
+            host.runMs(0);
+        };
+
+        ask.run();
+        assertThat(host.take(NotHeld.class)).isEmpty();
+        assertThat(host.take(Tell.class)).isEmpty();
+
+        recovery.tookOver();
+        ask.run();
+        assertThat(host.take(NotHeld.class)).hasSize(1);
+        assertThat(host.take(Tell.class)).hasSize(1);
+    }
+
+    /** Votes that knew of the former process's higher number would not count with the new one's. */
+    @Test
+    void aBootFromBeforeItsShardWasAddedAgainIsNotTaken() {
+        TestCluster two = TestCluster.of(4, 3, 2);
+        Cluster former = two.cluster();
+        List<Roster.Endpoint> endpoints = IntStream.rangeClosed(1, 4)
+                .mapToObj(validator -> new Roster.Endpoint("anew-" + validator, 1, 2))
+                .toList();
+        Cluster anew = former.under(new Placement(2, 2, 0, List.of(new Placement.Added(1, 2, endpoints)), List.of()));
+        Self added = new Self(former, new Peer(1, 1), two.identity(1), host);
+        BootTable boots = new BootTable(added, new Whereabouts(added, anew));
+        Boot.Start start = new Boot.Start(7, Optional.empty());
+
+        boots.learn(List.of(
+                Boot.sign(former, 1, 2, 9, start, two.identity(2)), Boot.sign(anew, 1, 2, 1, start, two.identity(2))));
+
+        assertThat(added.boots().of(2)).isEqualTo(1);
+    }
+
     private Move move(int count, String machine) {
         return Move.sign(self.cluster(), 1, 0, count, Address.of(new Roster.Endpoint(machine, 1, 2)), self.identity());
     }
@@ -106,9 +159,13 @@ class TwoProcessesTest {
         return recovery;
     }
 
-    private void answer(Recovery recovery) {
+    private void answer(Recovery recovery, Address... former) {
         host.runMs(0);
         Ask ask = host.take(Ask.class).getLast();
+        for (Address at : former) {
+            recovery.onMessage(
+                    1, at, new Tell(ask.nonce(), false, List.of(), ask.boot().map(_ -> NOTHING)));
+        }
         for (int peer = 2; peer <= 14; peer++) {
             recovery.onMessage(
                     peer,
