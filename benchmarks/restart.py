@@ -5,9 +5,12 @@
 
 The first call plays a day, kills its validators 150 ms after the close, and keeps their stores in FOLDER. Each later call starts
 them on a copy, with four cores each, and prints the seconds from their launch. Use as many validators as have such cores.
+
+With SPARE=1 they start one short of a quorum. A warm spare with one core then takes the last validator's place, and the seconds run from then.
 """
 import collections
 import datetime
+import json
 import os
 import re
 import shutil
@@ -17,6 +20,7 @@ import time
 from pathlib import Path
 
 CORES = 4
+GAVEL = os.environ.get("GAVEL", "target/gavel/bin/gavel")
 HEAP = os.environ.get("HEAP", "-Xmx4g")
 folder = Path(sys.argv[1]).resolve()
 data, kept, day_log = folder / "data", folder / "kept", folder / "day.log"
@@ -59,24 +63,56 @@ def cpu_by_thread(pid):
     return seconds
 
 
+def launch(config, cores, log):
+    options = f"{HEAP} {os.environ.get('GAVEL_JAVA_OPTS', '')}"
+    return subprocess.Popen(
+        ["taskset", "-c", ",".join(map(str, cores)), GAVEL, "validator", "run", config],
+        env=dict(os.environ, GAVEL_JAVA_OPTS=options), stdout=log.open("w"), stderr=subprocess.STDOUT)
+
+
+def spare_for(config):
+    own = json.loads(config.read_text())
+    spare = data / "spare.json"
+    spare.write_text(json.dumps({
+        "format": "gavel-spare", "version": 1, "cluster": own["cluster"], "keys": own["keys"], "data": "spare",
+        "endpoint": {"host": "127.0.0.1", "peerPort": 7400, "apiPort": 7443}, "metrics": own["metrics"]}))
+    return spare
+
+
+def is_idle(process):
+    before = cpu_by_thread(process.pid).total()
+    time.sleep(1)
+    return cpu_by_thread(process.pid).total() - before < 0.1
+
+
 def restart():
     shutil.rmtree(data, ignore_errors=True)
     shutil.copytree(kept, data)
     os.sync()
     cores = sorted(os.sched_getaffinity(0))
-    options = f"{HEAP} {os.environ.get('GAVEL_JAVA_OPTS', '')}"
-    launched = time.time()
+    configs = sorted(data.glob("*/plan/cluster/validator-*/shard-0/config.json"))
     validators = {}
+    spare = None
     try:
-        for i, config in enumerate(sorted(data.glob("*/plan/cluster/validator-*/shard-0/config.json"))):
-            own = ",".join(str(cores[(CORES * i + j) % len(cores)]) for j in range(CORES))
+        if os.environ.get("SPARE"):
+            spare_config, spare_log = spare_for(configs[-1]), folder / "spare.log"
+            spare = validators[spare_log] = launch(spare_config, [cores.pop()], spare_log)
+            wait_for(spare, lambda: "warmed up" in spare_log.read_text())
+            configs = configs[:json.loads((folder / "day" / "day.json").read_text())["threshold"] - 1]
+        launched = time.time()
+        for i, config in enumerate(configs):
             log = folder / f"validator-{i + 1}.log"
-            validators[log] = subprocess.Popen(
-                ["taskset", "-c", own, "target/gavel/bin/gavel", "validator", "run", config],
-                env=dict(os.environ, GAVEL_JAVA_OPTS=options), stdout=log.open("w"), stderr=subprocess.STDOUT)
+            timed = validators[log] = launch(config, [cores[(CORES * i + j) % len(cores)] for j in range(CORES)], log)
+        cpu_before = collections.Counter()
+        if spare:
+            for log, validator in validators.items():
+                wait_for(validator, lambda: re.search("is validator|is the spare", log.read_text()) and is_idle(validator))
+            timed, cpu_before = spare, cpu_by_thread(spare.pid)
+            subprocess.run([GAVEL, "validator", "replace", spare_config, "--shard", "0", "--gone"], check=True, stdout=sys.stderr)
+            launched = time.time()
         for log, validator in validators.items():
             wait_for(validator, lambda: "ms after the close" in log.read_text())
-        cpu = cpu_by_thread(validator.pid)
+        cpu = cpu_by_thread(timed.pid) - cpu_before
     finally:
         for validator in validators.values():
             validator.kill()
