@@ -33,13 +33,14 @@ run_test() {
   install_built "$wanted"
   (cd "$root/web" && npm ci --ignore-scripts --silent)
   # Busy cores make a real cluster miss a close, so these four take turns. First comes what reads no clock.
-  side_by_side sim core "crypto narrow_vectors" "protocol sheet wire"
-  # Its clusters are the largest, and it judges how soon they take bids.
+  # The tests of secrecy start 25 processes, and move those clocks themselves.
+  side_by_side sim core "crypto narrow_vectors" "protocol sheet wire secrecy" "lint format web_lint"
+  # It judges how soon bids are taken, on days of a few seconds.
   side_by_side rehearsal
   # HistoriesTest is by far the longest class of cli, and must not start late.
   side_by_side cli "histories node package client"
   # The replay needs the environment that Python's check makes.
-  side_by_side web "python replay" "format lint web_lint"
+  side_by_side web "python replay"
   report
 }
 
@@ -53,6 +54,8 @@ part() {
     replay) "$root/cli/src/test/oracle" replay 9 ;;
     histories) tests_of cli -Dtest=HistoriesTest surefire:test@default-test ;;
     cli) tests_of cli -Dsurefire.excludes='**/HistoriesTest' surefire:test@default-test ;;
+    secrecy) tests_of rehearsal -Dtest='gavel/rehearsal/secrecy/*Test' surefire:test@default-test ;;
+    rehearsal) tests_of rehearsal -Dsurefire.excludes='**/secrecy/*' surefire:test@default-test ;;
     package) tests_of cli failsafe:integration-test failsafe:verify ;;
     narrow_vectors) tests_of crypto surefire:test@256-bit-vectors ;;
     *) tests_of "$name" surefire:test@default-test ;;

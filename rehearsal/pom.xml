@@ -12,8 +12,8 @@
   <properties>
     <!-- It looks only at files that it has made itself. -->
     <forbiddenapis.skip>true</forbiddenapis.skip>
-    <!-- Fewer than elsewhere, since these clusters are the largest and their days are short. -->
-    <forks>0.125C</forks>
+    <!-- Two on 32 cores, since each day's validators take the machine for their own, and the days are short. -->
+    <forks>0.0625C</forks>
   </properties>
 
   <dependencies>
