@@ -24,6 +24,7 @@ import gavel.protocol.lane.Receipt;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
+import gavel.protocol.tally.Result;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -58,6 +59,7 @@ final class PracticeMarket implements AutoCloseable {
     private static final int READINGS = 500;
     private static final int CLIENTS = 4;
     private static final Duration SHORT = Duration.ofSeconds(3);
+    private static final Duration LONGEST_BIDDING = SHORT.multipliedBy(8);
     /** Outlasts the practice, and is near enough that the validators do not rest. */
     private static final Duration LONG = Duration.ofMinutes(9);
 
@@ -99,6 +101,9 @@ final class PracticeMarket implements AutoCloseable {
     /** Those that still run are the first so many. */
     private int validators;
 
+    /** From a listing to its close. */
+    private Duration openFor = SHORT;
+
     /** {@code giveWay} runs often, and throws if the practice must stop. */
     PracticeMarket(Cluster cluster, SigningKey exchangeKey, Runnable giveWay) {
         this.cluster = cluster;
@@ -125,13 +130,13 @@ final class PracticeMarket implements AutoCloseable {
     }
 
     /** Holds a small auction, from its listing to the reading of its result. */
-    void holdSmall(String name, MarketRules rules) throws InterruptedException, ExecutionException, TimeoutException {
-        hold(name, rules, FEW_LOTS, Duration.ZERO, CLIENTS);
+    Result holdSmall(String name, MarketRules rules) throws InterruptedException, ExecutionException, TimeoutException {
+        return hold(name, rules, FEW_LOTS, Duration.ZERO, CLIENTS);
     }
 
     /** The same with as many lots as a real day, a peak before the close, and a crowd of readers. */
-    void holdFull(String name, MarketRules rules) throws InterruptedException, ExecutionException, TimeoutException {
-        hold(name, rules, MANY_LOTS, PEAK, READINGS);
+    Result holdFull(String name, MarketRules rules) throws InterruptedException, ExecutionException, TimeoutException {
+        return hold(name, rules, MANY_LOTS, PEAK, READINGS);
     }
 
     /** Sends nothing more to the last validator. */
@@ -167,12 +172,28 @@ final class PracticeMarket implements AutoCloseable {
         overHttp.close();
     }
 
-    private void hold(String name, MarketRules rules, int lots, Duration peak, int readings)
+    /** On a slow machine an auction can close before its bids are in. That is no practice, so a longer one follows. */
+    private Result hold(String name, MarketRules rules, int lots, Duration peak, int readings)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        while (true) {
+            Result result = holdOnce(name + "-" + openFor.toSeconds(), rules, lots, peak, readings);
+            boolean hasSold = result.lots().stream()
+                    .anyMatch(lot -> rules.equals(MarketRules.DEFAULT)
+                            ? lot.winner().isPresent()
+                            : lot.cleared().filter(it -> it.soldMw() > 0).isPresent());
+            if (hasSold || openFor.equals(LONGEST_BIDDING)) {
+                return result;
+            }
+            openFor = openFor.multipliedBy(2);
+        }
+    }
+
+    private Result holdOnce(String name, MarketRules rules, int lots, Duration peak, int readings)
             throws InterruptedException, ExecutionException, TimeoutException {
         // As monitoring does, over HTTP/1.1.
         Probe.ask(cluster, 1, 0);
         List<Client> traders = connect();
-        Listing listing = list(name, rules, lots, SHORT);
+        Listing listing = list(name, rules, lots, openFor);
         Digest auction = listing.id(cluster);
         CompletableFuture<AuctionInfo> listed = client.reader().auction(auction.toString());
         await(listed);
@@ -182,8 +203,10 @@ final class PracticeMarket implements AutoCloseable {
                 .toList());
         bid(listing, traders, () -> Times.nowNs() < listing.closeNs() + LATE.toNanos(), Duration.ZERO);
         await(read);
-        await(client.reader().result(auction));
+        var result = client.reader().result(auction);
+        await(result);
         traders.forEach(Client::close);
+        return result.join().result();
     }
 
     private CompletableFuture<Object> readResult(Client trader, AuctionInfo auction, int lots) {
@@ -207,11 +230,11 @@ final class PracticeMarket implements AutoCloseable {
     }
 
     /** Under any but the default rules, most lots are divisible. */
-    private Listing list(String name, MarketRules rules, int lots, Duration bidding)
+    private Listing list(String name, MarketRules rules, int lots, Duration open)
             throws InterruptedException, ExecutionException, TimeoutException {
         Listing listing = new Listing(
                 name,
-                Times.nowNs() + bidding.toNanos(),
+                Times.nowNs() + open.toNanos(),
                 rules,
                 IntStream.range(0, lots)
                         .mapToObj(lot -> rules.equals(MarketRules.DEFAULT) || oneIn(8)

@@ -17,6 +17,8 @@ import gavel.protocol.market.Ties;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,30 +31,45 @@ class WarmUpTest {
     @Test
     void aPracticeAuctionRunsToItsResult() throws Exception {
         try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
-                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {});
-                Network network = new Network(cluster.cluster())) {
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {})) {
             market.enrol();
-            market.holdFull("first", MarketRules.DEFAULT);
 
-            var reader = network.client().reader();
-            var result = reader.result(reader.auction("first").join().id()).join();
-            assertThat(result.result().lots()).hasSize(2_000);
+            assertThat(market.holdFull("first", MarketRules.DEFAULT).lots()).hasSize(2_000);
+        }
+    }
+
+    @Test
+    void anAuctionThatClosedBeforeItsFirstBidIsHeldAgain() throws Exception {
+        AtomicBoolean stalls = new AtomicBoolean();
+        try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
+                Network network = new Network(cluster.cluster());
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {
+                    if (stalls.get()
+                            && !network.client().reader().auctions().join().isEmpty()) {
+                        stalls.set(false);
+                        new CompletableFuture<>()
+                                .completeOnTimeout(0, 3, TimeUnit.SECONDS)
+                                .join();
+                    }
+                })) {
+            market.enrol();
+            stalls.set(true);
+
+            assertThat(market.holdSmall("late", MarketRules.DEFAULT).lots())
+                    .anyMatch(lot -> lot.winner().isPresent());
         }
     }
 
     @Test
     void booksOfMegawattsAreClearedWithAValidatorGone() throws Exception {
         try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
-                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {});
-                Network network = new Network(cluster.cluster())) {
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {})) {
             market.enrol();
             market.doWithoutTheLast();
             cluster.nodes().getLast().close();
-            market.holdSmall("books", new MarketRules(Ties.EQUAL, Collateral.LIMIT));
 
-            var reader = network.client().reader();
-            var result = reader.result(reader.auction("books").join().id()).join();
-            assertThat(result.result().lots())
+            assertThat(market.holdSmall("books", new MarketRules(Ties.EQUAL, Collateral.LIMIT))
+                            .lots())
                     .anyMatch(lot -> lot.cleared().filter(it -> it.soldMw() > 0).isPresent());
         }
     }
