@@ -201,7 +201,7 @@ const noRolls =
       ? Promise.resolve({ status: 503, body: Uint8Array.of() })
       : pinned(member)(shard, path, ...rest);
 
-test("one validator's extract gives the time, the auction and the lines, and a doctored one is passed over", async () => {
+test("one validator's extract gives the time, the auction and the lines, and a doctored one is passed over", async (t) => {
   const asked: string[] = [];
   let doctored = 0;
   const client = new Client(market.cluster, (member) => async (shard, path, body) => {
@@ -213,11 +213,17 @@ test("one validator's extract gives the time, the auction and the lines, and a d
     }
     return { ...reply, body: Extract.encode({ ...extract, news: extract.news.map((all) => all.map((it) => it ^ 1)) }) };
   });
-  await client.auction("today");
-  const sealer = market.sealer(auction, "wind", await client.clock());
+  // A client that has waited rightly asks more validators, so no wait ends during its reads.
+  const patiently = <T>(read: () => Promise<T>) => {
+    const usual = setTimeout;
+    const never = t.mock.method(globalThis, "setTimeout", (then: () => void) => usual(then, 120_000).unref());
+    return read().finally(() => never.mock.restore());
+  };
+  await patiently(() => client.auction("today"));
+  const sealer = market.sealer(auction, "wind", await patiently(() => client.clock()));
   const entry = sealer.withdrawal({ lot: 0, line: 77 });
   assert.equal((await client.place(entry)).type, "acknowledged");
-  assert.ok((await client.lines(sealer)).some(({ top }) => top.slot === entry.slot));
+  assert.ok((await patiently(() => client.lines(sealer))).some(({ top }) => top.slot === entry.slot));
   assert.equal(doctored, 2);
   assert.deepEqual(
     asked.filter((word) => !["roll", "listing", "entries", "receipts"].includes(word)),

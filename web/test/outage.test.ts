@@ -4,7 +4,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
-import { beforeClose } from "./deadline.ts";
+import { whileOpen } from "./deadline.ts";
 import { Market } from "./market.ts";
 import { button, choice, drop, press, replace, row, see, text, type, unsent, withdraw } from "./pages.ts";
 
@@ -47,7 +47,7 @@ async function onOldCopy(account: string, auction: Hex): Promise<Page> {
 }
 
 const withdrawsAsTheOutageBegins = () =>
-  beforeClose("late", 50, async (name, close) => {
+  whileOpen("late", 50, async (name, close) => {
     signal("SIGCONT");
     briefCloseMs = Date.parse(close);
     await market.enrol([name], "1000000");

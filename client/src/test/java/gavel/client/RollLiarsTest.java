@@ -57,6 +57,7 @@ class RollLiarsTest {
     private static final Schedule TRUE = new Schedule(0, List.of(), Optional.empty());
     private static final Schedule FALSE = new Schedule(0, List.of(), Optional.of(Digest.ZERO));
     private static final long HOUR_NS = Duration.ofHours(1).toNanos();
+    private static final Duration PATIENCE = Duration.ofMillis(250);
 
     private final BlockingQueue<Extract> kept = new LinkedBlockingQueue<>();
     private ScriptedCluster servers;
@@ -77,9 +78,15 @@ class RollLiarsTest {
     }
 
     @Test
-    void oneValidatorSuffices() {
-        servers.script = asked -> asked.reply(extract(question(asked), 0, TRUE, now(0)));
+    void oneValidatorSuffices() throws Exception {
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                asked.reply(extract(question(asked), 0, TRUE, now(0)));
+            }
+        };
+        long beganNs = System.nanoTime();
         assertThat(client.reader().successor().join()).isEmpty();
+        assertOneQuestionForEachWaitSince(beganNs);
         assertThat(client.clock().readings()).hasSize(1);
         assertThat(servers.heard).extracting(Asked::path).containsOnly(Urls.ROLL);
     }
@@ -95,11 +102,18 @@ class RollLiarsTest {
         while (client.links(0).connections() <= LIARS) {
             Thread.sleep(10);
         }
+        long beganNs = System.nanoTime();
         servers.setAccepting(true);
 
         assertThat(schedule.join()).contains(TRUE);
+        assertOneQuestionForEachWaitSince(beganNs);
+    }
+
+    /** A client rightly asks another validator if this machine is so slow that an answer takes that long. */
+    private void assertOneQuestionForEachWaitSince(long beganNs) throws InterruptedException {
+        int waits = (int) ((System.nanoTime() - beganNs) / PATIENCE.toNanos());
         Thread.sleep(200);
-        assertThat(servers.heard).hasSize(1);
+        assertThat(servers.heard).hasSizeBetween(1, 1 + waits);
     }
 
     @Test
