@@ -106,6 +106,9 @@ class PlacementTest {
         admin.stop(configs(2));
         trade("wednesday", Map.of("anna", 0, "boris", 1, "carl", 1));
         admin.refused("audit export tuesday --out @stranded" + KEY, 1, "archived");
+        admin.refused("bid list --auction tuesday --account @boris" + CLUSTER, 1, "archived");
+        assertThat(admin.ok("account winnings --auction tuesday --account @carl" + CLUSTER))
+                .contains("40.00");
 
         admin.start(configs(2));
         try (Stream<Path> shelf = Files.list(folder.resolve("shelf"))) {

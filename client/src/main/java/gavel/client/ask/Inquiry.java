@@ -301,7 +301,7 @@ public final class Inquiry<T> {
         } else if (hopeless && !links.isClosed() && round.number < ROUNDS && !round.moves.equals(links.moves())) {
             // Some were asked at addresses that they have left.
             nextRound();
-        } else if (hopeless && (round.archived >= overlap || isTakenAway())) {
+        } else if (hopeless && (round.archived >= overlap || isTakenAway(client, shard, round.heard))) {
             result.completeExceptionally(new ClusterException.Archived());
         } else if (links.isClosed()
                 || (hopeless
@@ -320,9 +320,9 @@ public final class Inquiry<T> {
         }
     }
 
-    /** Its auctions were archived first, and its processes need not run. */
-    private boolean isTakenAway() {
-        return shard >= client.cluster().shards() && round.heard < overlap;
+    /** Whether an order has removed a shard that does not answer. Its auctions were archived first, and its processes need not run. */
+    public static boolean isTakenAway(Client client, int shard, int heard) {
+        return shard >= client.cluster().shards() && heard < client.cluster().overlap();
     }
 
     private void widenIfLate() {

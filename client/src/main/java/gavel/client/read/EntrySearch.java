@@ -265,6 +265,8 @@ public final class EntrySearch {
     private FoundEntries outcome() {
         if (finished.size() < cluster.quorum()) {
             ClusterException shortfall = refusal()
+                    .or(() -> Optional.of(new ClusterException.Archived())
+                            .filter(_ -> Inquiry.isTakenAway(client, shard, finished.size())))
                     .orElseGet(() -> new ClusterException(
                             false,
                             "%d validators must list the account's entries, and %d did (%s)"
