@@ -44,6 +44,7 @@ An entry is synced before anything of it is sent, and its result is appended wit
 ## polars
 
 `polars.DataFrame(auction.book())` fails because polars takes the annotation `Decimal` for a type with no scale. With that hidden the frame is built, but polars then drops the zone of `delivery_start`, again by its annotation. A wrong hour is worse than an error, so it was left.
+With both annotations hidden, polars 1.44 infers each type from the first 100 rows. It then fails on a later line that is a hash, and rounded a later 1.55 to 2 after whole amounts. `polars.DataFrame([vars(bid) for bid in book], infer_schema_length=None)` gives back the same book.
 
 ## Times
 

@@ -35,7 +35,7 @@ difference was read, which was the count of auctions that the running calendar h
 | `exchange send` of a placement went on saying "give the order again once this one has ended" after that auction had ended. | A signed order is decided once. | It says to draft it anew. `ExchangeKeysCommandsTest` |
 | The firm's log showed a withdrawal from Python as `put`. | One word served for every direct instruction. | `FormTest` |
 
-Two lesser ones are in the [known issues](../docs/known-issues.md#with-no-test-yet): a trader's read in a removed shard, and a column's name in a message.
+Two lesser ones were mended later: a trader's read in a removed shard (`PlacementTest`), and a column's name in a message (`CapacityCommandsTest`).
 
 One mismatch was the record's. After a postponement, `bid again` copied three rows whose `put` had raised `Cancelled`. That is [the rule](../docs/trader.md#direct-instructions), which the Python page now mentions.
 

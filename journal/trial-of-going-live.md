@@ -27,7 +27,7 @@ and read the source only after a find. Three accounts bid, so this says nothing 
 | The manual lacked `postpone --earlier`, and that awards gain columns if a curtailment comes before they are written. | Added. |
 | An audit counts `Drop` orders that no command is named for, and a repeated credit as a second `Credit`. | The manual now says so. The report still cannot tell a repeat from an order that acted. |
 | `run --once` passes over a file that is under 3 s old, and exits with 1 without a word. | Known issue. |
-| A draft whose signer was revoked is refused as lacking a second signature. A late amendment's refusal mentions 4.0.0. | Known issue. |
+| A draft whose signer was revoked is refused as lacking a second signature. A late amendment's refusal mentions 4.0.0. | Both messages are mended. `ExchangeKeysCommandsTest`, `CapacityCommandsTest` |
 
 ## Not tried
 

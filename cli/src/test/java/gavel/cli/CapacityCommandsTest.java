@@ -33,7 +33,9 @@ class CapacityCommandsTest extends Market {
                         "cut,sold,,5.01,1.00,2,61,81,61,",
                         "shut,unsold,,,1.00,1,0,5,0,",
                         "back,sold,,1.00,1.00,1,10,4,4,");
-        assertThat(run("exchange amend storm %s", offers("cut,60")).exit()).isEqualTo(Exit.FAILED.code());
+        Ran late = run("exchange amend storm %s", offers("cut,60"));
+        assertThat(late.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(late.err()).contains("before the close").doesNotContain("4.0.0");
         assertThat(ok("exchange curtail storm %s", offers("cut,40", "back,5", "shut,0")))
                 .contains("1 lot", "refunded 26.30 to 1 account");
         assertThat(ok("exchange curtail storm %s", offers("cut,30"))).contains("refunded 12.52");
@@ -61,7 +63,9 @@ class CapacityCommandsTest extends Market {
         ok("exchange list %s --name slip --close +1h", file("lots", OFFER));
         assertThat(refused("exchange amend slip %s", offers("cut,60", "cutt,5", "whole,5", "cut,70")))
                 .contains("no lot \"cutt\"", "sold whole", "twice");
-        assertThat(refused("exchange amend slip %s", offers("cut,"))).contains("empty");
+        assertThat(refused("exchange amend slip %s", offers("cut,")))
+                .contains("offered_mw", "empty")
+                .doesNotContain("quantity");
         assertThat(refused("exchange amend slip %s", offers("cut,-1"))).contains("-1");
         assertThat(refused("exchange amend slip %s", file("lots", OFFER))).contains("reserve");
         assertThat(auction().changes()).isEmpty();

@@ -106,6 +106,12 @@ class ExchangeKeysCommandsTest extends Market {
         ok("exchange send %s", order);
         assertThat(ok("exchange accounts --csv --key %s", key("billing")))
                 .contains("account,funds,charged", "hydro,9000.00,200.00,0.00,800.00");
+
+        Path lapsed = folder.resolve("lapsed.order");
+        ok("exchange pay-out %s --reference again --draft %s", payouts, lapsed);
+        sign(lapsed, "anna", "boris");
+        ok("exchange revoke-key boris --key %s", key("boris"));
+        assertThat(failed("exchange send %s", lapsed)).contains("a revoked one no longer counts");
     }
 
     private Path sign(Path order, String... keys) {

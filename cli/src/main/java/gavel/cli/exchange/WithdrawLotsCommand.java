@@ -5,6 +5,8 @@ import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.protocol.Listing;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
 import gavel.protocol.market.Product;
 import gavel.sheet.Mistakes;
 import gavel.sheet.Texts;
@@ -50,7 +52,7 @@ final class WithdrawLotsCommand extends UrgentAction {
         Listing listing = Futures.await(client.reader().listing(id));
         SortedSet<Integer> positions = new TreeSet<>(find(listing, "lot", lots, lot -> Optional.of(lot.name())));
         positions.addAll(find(listing, "border", borders, lot -> lot.product().flatMap(Product::border)));
-        boolean changed = changed(decided(
+        Outcome outcome = decided(
                 client.cluster(),
                 client.exchange(key()).withdrawLots(id, positions),
                 holders -> "no quorum has logged the order yet. "
@@ -59,7 +61,11 @@ final class WithdrawLotsCommand extends UrgentAction {
                                 holders,
                                 "the lots will be withdrawn",
                                 "The lots may be withdrawn, but they may still be sold")
-                        + " If you postpone it, take these lots out of the file."));
+                        + " If you postpone it, take these lots out of the file.");
+        if (outcome.isRefused(Refusal.PAST_CLOSE) && client.clock().guessNs() < listing.closeNs()) {
+            note("An auction that was listed before 4.0.0 keeps all its lots. Postpone it with the others.");
+        }
+        boolean changed = changed(outcome);
         List<String> names =
                 positions.stream().map(lot -> listing.lots().get(lot).name()).toList();
         print(

@@ -63,9 +63,7 @@ class MidAuctionUpgradeTest {
     }
 
     static List<String> releases() throws IOException {
-        return ReleasesTest.releases().stream()
-                .filter(release -> Files.exists(RELEASES.resolve(release).resolve(FOLDER)))
-                .toList();
+        return ReleasesTest.releasesWith(FOLDER);
     }
 
     static String as(String trader) {

@@ -7,6 +7,7 @@ import gavel.node.Release;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.file.KeyFile;
+import gavel.protocol.market.MarketRules;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.Folders;
 import java.io.IOException;
@@ -96,11 +97,15 @@ class ReleaseMaker {
         List<Listing.Lot> lots = Stream.of(names)
                 .map(name -> new Listing.Lot(name, deposit, Money.ZERO, deposit.orElseThrow()))
                 .toList();
+        listForGood(folder, auction, MarketRules.DEFAULT, lots);
+    }
+
+    static void listForGood(Path folder, String auction, MarketRules rules, List<Listing.Lot> lots) {
         long closeNs = Instant.EPOCH.until(ReleasesTest.CLOSE).toNanos();
         try (Network network = new Network(new ClusterFolder(folder.resolve("1")).cluster())) {
             network.client()
                     .exchange(KeyFile.read(folder.resolve("exchange.key")))
-                    .list(new Listing(auction, closeNs, lots), Collections.nCopies(names.length, Money.ZERO))
+                    .list(new Listing(auction, closeNs, rules, lots), Collections.nCopies(lots.size(), Money.ZERO))
                     .join();
         }
     }

@@ -67,6 +67,12 @@ class ReleasesTest {
         }
     }
 
+    static List<String> releasesWith(String folder) throws IOException {
+        return releases().stream()
+                .filter(release -> Files.exists(RELEASES.resolve(release).resolve(folder)))
+                .toList();
+    }
+
     static boolean predatesLines(String release) {
         return release.matches("[123]\\..*");
     }
@@ -143,6 +149,7 @@ class ReleasesTest {
         assertThat(admin.ok("bid list --auction open" + ANNA)).contains("150.25", "acknowledged", "replaced");
         if (predatesLines(release)) {
             admin.refused("bid replace a 160 --auction open" + ANNA, 1, TAKES_NO_ENTRIES);
+            admin.refused("exchange withdraw-lots open north" + EXCHANGE, 1, "before 4.0.0");
         }
         ReleaseMaker.listForGood(folder, "next", "north");
         admin.ok("bid place north 170 --auction next" + ANNA);

@@ -45,7 +45,7 @@ public final class Imports {
     public static final Sheet.Layout<NewOffer> OFFERS = new Sheet.Layout<>(
             List.of("lot", "quantity or offered_mw"),
             List.of(),
-            row -> new NewOffer(row.lot("lot"), offer(row).orElseThrow(() -> Row.empty("quantity"))));
+            row -> new NewOffer(row.lot("lot"), offer(row).orElseThrow(() -> Row.empty(offerColumn(row)))));
 
     public record NewOffer(String lot, int mw) {}
 
@@ -92,7 +92,11 @@ public final class Imports {
         if (row.hasColumn("quantity") && row.hasColumn("offered_mw")) {
             throw new IllegalArgumentException("quantity and offered_mw are two names for one column: keep one");
         }
-        return row.optionalOffer(row.hasColumn("quantity") ? "quantity" : "offered_mw");
+        return row.optionalOffer(offerColumn(row));
+    }
+
+    private static String offerColumn(Row row) {
+        return row.hasColumn("quantity") ? "quantity" : "offered_mw";
     }
 
     private static Optional<Product> product(Row row) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
@@ -15,10 +16,12 @@ import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.market.Capacity.Level;
 import gavel.protocol.tally.RowsStored;
+import gavel.wire.Wire;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the ledger makes of amendments and curtailments. */
 class CapacityTest {
@@ -141,6 +144,15 @@ class CapacityTest {
         assertThat(behind.ended(0).capacity().curtailedMw(0)).contains(60);
         assertThat(behind.snapshot().pages())
                 .containsExactlyElementsOf(ledger.snapshot().pages());
+    }
+
+    @Test
+    @ExpectedToFail(value = "an auction's summary has every changed lot", withExceptions = AssertionError.class)
+    void aReadDoesNotGrowWithTheLotsThatWereAmended() {
+        give(amend(0, 60));
+        int bytes = Wire.encode(AuctionInfo.of(ledger, market.id("day"))).length;
+        give(amend(1, 60));
+        assertThat(Wire.encode(AuctionInfo.of(ledger, market.id("day")))).hasSize(bytes);
     }
 
     private Instruction amend(int lot, int mw) {

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which keys the ledger lets give which orders. */
 class ExchangeKeysTest {
@@ -173,6 +174,15 @@ class ExchangeKeysTest {
         assertThat(List.of(waiting, revocation)).noneMatch(ledger::wants);
         assertThat(ledger.isTooOld(earliest)).isTrue();
         assertThat(ledger.exchangeKeys().mayRead(stolen.verifyingKey())).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a drop names only a hash, which shows no role", withExceptions = AssertionError.class)
+    void aKeyCannotMakeAnotherRolesOrderLapse() {
+        SigningKey operations = grant("operations", MARKET);
+        Order waiting = signed(PAY, grant("anna", MONEY));
+        ledger.apply(List.of(signed(new Instruction.Drop(PAY.topic()), operations)));
+        assertThat(ledger.judge(waiting)).isEqualTo(APPLIED);
     }
 
     @Test

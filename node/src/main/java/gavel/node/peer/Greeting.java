@@ -61,9 +61,16 @@ public final class Greeting extends ByteToMessageDecoder {
                         TimeUnit.MILLISECONDS);
         LinkThread thread =
                 attempt == null ? sockets.acceptor() : attempt.link().thread();
-        var _ = context.channel()
-                .closeFuture()
-                .addListener(_ -> thread.execute(() -> fail(context, "it closed the connection during the handshake")));
+        var _ = context.channel().closeFuture().addListener(_ -> thread.execute(() -> fail(context, whyClosed())));
+    }
+
+    /** The first shard gives no answer to one that it does not know. */
+    private String whyClosed() {
+        boolean mayBeUnknown = attempt != null
+                && attempt.link().peer().shard() != site.self().shard()
+                && site.self().shard() > 0;
+        return "it closed the connection during the handshake"
+                + (mayBeUnknown ? ". If this shard is new, it does so until 'gavel exchange place' has added it" : "");
     }
 
     @Override

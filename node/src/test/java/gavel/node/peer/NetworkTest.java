@@ -168,7 +168,7 @@ class NetworkTest {
 
         await(
                 "refusal",
-                () -> send(added, ONE, note(1, 1)) && !problem(added, ONE).isEmpty());
+                () -> send(added, ONE, note(1, 1)) && problem(added, ONE).contains("'gavel exchange place'"));
         // A dial that counted as a success would be repeated with no pause.
         assertThat(renewed).isEmpty();
 

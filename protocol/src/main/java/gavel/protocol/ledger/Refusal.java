@@ -38,8 +38,7 @@ public enum Refusal {
             "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'"),
     UNKNOWN_LOT("the auction has no such lot"),
     PAST_CLOSE(
-            "the lots were not changed. The order must be signed before the close and find a quorum within 10 s of it,"
-                    + " and the auction must have been listed by 4.0.0 or later"),
+            "the lots were not changed. The order must be signed before the close and find a quorum within 10 s of it"),
     TOO_MANY_DIVISIBLE_LOTS(
             "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions"),
     OLDER_RULES(
@@ -51,7 +50,8 @@ public enum Refusal {
     NOT_PERMITTED(
             "this key may not give this order: it lacks the role, or is revoked or replaced. See 'gavel exchange keys'"),
     TOO_FEW_OF_THE_ROOT("too few of the root's keys have signed. They sign a draft with 'gavel exchange sign'"),
-    SECOND_SIGNATURE("this needs two keys with its role. Each signs the order's --draft with 'gavel exchange sign'"),
+    SECOND_SIGNATURE(
+            "this needs two keys with its role, and a revoked one no longer counts. Each signs the order's --draft with 'gavel exchange sign'"),
     NEW_ROOT_UNPROVED("each key that is new to the root must sign too, which shows that it works"),
     KEYS_CHANGED("the order was drafted or signed before its keys had their present rights; make it anew"),
     KEY_GRANTED_BEFORE("this name or this key has been used before, and each is given only once"),
