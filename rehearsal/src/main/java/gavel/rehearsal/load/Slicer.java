@@ -21,6 +21,9 @@ final class Slicer {
     /** A real trader's connections and awards cost its host about as much as so many rows. */
     private static final int TRADER_WEIGHT = 40;
 
+    /** One host in so many has the accounts that start real processes, and no others. */
+    private static final int HOSTS_PER_LAUNCHING_HOST = 6;
+
     private Slicer() {}
 
     /**
@@ -62,12 +65,37 @@ final class Slicer {
         if (count > 1) {
             workload.bids().forEach(bid -> weights[bid.account()]++);
         }
-        int[] hosts = hosts(shards, weights, count);
+        BitSet launching = new BitSet();
+        IntStream.range(0, shards.length)
+                .filter(account -> workload.accounts().get(account).trader() == TraderKind.PROCESS)
+                .forEach(launching::set);
+        int[] hosts = hosts(shards, weights, launching, count);
         BitSet own = new BitSet();
         IntStream.range(0, hosts.length)
                 .filter(account -> hosts[account] == index)
                 .forEach(own::set);
         return own;
+    }
+
+    /**
+     * Each account's host. A process that starts takes two cores for a second. Beside a thousand traders it would hold them all up,
+     * and they it, which no trader's own machine does. So with enough hosts the last ones have only the {@code launching} accounts.
+     */
+    static int[] hosts(int[] shards, long[] weights, BitSet launching, int count) {
+        int apart = Math.min(count / HOSTS_PER_LAUNCHING_HOST, launching.cardinality());
+        int[] others = IntStream.range(0, shards.length)
+                .filter(account -> apart == 0 || !launching.get(account))
+                .toArray();
+        int[] ofOthers = hosts(
+                Arrays.stream(others).map(account -> shards[account]).toArray(),
+                Arrays.stream(others).mapToLong(account -> weights[account]).toArray(),
+                count - apart);
+        int[] hosts = new int[shards.length];
+        for (int account = 0, other = 0; account < hosts.length; account++) {
+            boolean isOther = other < others.length && others[other] == account;
+            hosts[account] = isOther ? ofOthers[other++] : count - 1 - (account - other) % apart;
+        }
+        return hosts;
     }
 
     /**
