@@ -17,6 +17,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.roll.Hush;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -133,15 +134,23 @@ public final class Bidding {
         return fates;
     }
 
-    /** Asks 2q - n validators for receipts, without sending the entries. Each is Acknowledged with the earliest, or else Unknown. */
+    /**
+     * Asks 2q - n validators for receipts, without sending the entries. Each is Acknowledged with the earliest, or else Unknown.
+     * Around the close a bid may be waiting, and so many handshakes can take seconds. One validator that has all the receipts
+     * then suffices, although they may be those of later copies, as for entries that are sent.
+     */
     public CompletableFuture<List<Fate>> lookUp(Entries entries) {
         return Paging.inRuns(entries.count(), Limits.SLOTS, (from, to) -> {
             Entries run = entries.slice(from, to);
             Call call = Call.post(Urls.receipts(auction), errands.slots(run))
                     .answeredIn(HttpErrands.mostBytes(run.count()));
+            Inquiry<List<Fate>> inquiry =
+                    new Inquiry<>(client, shard, call, reply -> errands.receipts(run, reply.as(Answers.class)));
+            if (Hush.PROGRAMS.covers(errands.closeNs(), links.wallNs())) {
+                inquiry.orProvenBy(fates -> fates.stream().allMatch(Fate.Acknowledged.class::isInstance));
+            }
             return Futures.map(
-                    new Inquiry<>(client, shard, call, reply -> errands.receipts(run, reply.as(Answers.class)))
-                            .agreed(_ -> true),
+                    inquiry.agreed(_ -> true),
                     views -> IntStream.range(0, run.count())
                             .mapToObj(i -> views.stream()
                                     .map(view -> view.get(i))

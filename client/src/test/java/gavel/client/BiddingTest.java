@@ -112,6 +112,23 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
+    void aroundTheCloseOneValidatorsReceiptEndsALookUpAndItsDenialDoesNot() {
+        Entries bid = bids(1);
+        Answers receipt = servers.receipts(AUCTION, 1, bid, QUORUM);
+        Bidding bidding = network.client().bidding(AUCTION, Times.nowNs(), 0);
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                asked.reply(receipt);
+            }
+        };
+        assertThat(bidding.lookUp(bid).join()).singleElement().isInstanceOf(Fate.Acknowledged.class);
+
+        Answers denial = new Answers(List.of(), List.of(new Answers.Pending()));
+        servers.script = asked -> asked.reply(asked.turn() < LIARS ? denial : receipt);
+        assertThat(bidding.lookUp(bid).join()).singleElement().isInstanceOf(Fate.Acknowledged.class);
+    }
+
+    @Test
     void oneHonestRefusalDoesNotCompleteTheLiars() {
         servers.script = asked -> {
             if (asked.turn() > LIARS) {

@@ -172,8 +172,13 @@ public final class Inquiry<T> {
 
     /** The first answer that {@code isProof} passes, or else one that 2q - n validators give. */
     public CompletableFuture<T> provenOrAgreed(Predicate<T> isProof) {
-        this.isProof = Optional.of(isProof);
+        orProvenBy(isProof);
         return agreed();
+    }
+
+    /** Asks one validator first, and takes the first answer that {@code isProof} passes in place of an agreement. */
+    public void orProvenBy(Predicate<T> isProof) {
+        this.isProof = Optional.of(isProof);
     }
 
     /** Allows for long polls, and asks until there is an answer or a refusal, or the future is cancelled. */
