@@ -79,20 +79,25 @@ public final class Gavel {
     boolean json;
 
     public static void main(String[] args) {
+        System.exit(run(args));
+    }
+
+    /** All of a process's work, so that {@link PrepareCommand} records all of it. */
+    static int run(String... shown) {
         // Every message is in English, so its numbers must be too.
         Locale.setDefault(Locale.ENGLISH);
         // The launcher keeps words that may be amounts out of the command line.
-        Stream<String> hidden = IntStream.iterate(args.length, place -> place + 1)
+        Stream<String> hidden = IntStream.iterate(shown.length, place -> place + 1)
                 .mapToObj(place -> System.getenv("GAVEL_WORD_" + place))
                 .takeWhile(Objects::nonNull);
-        System.exit(run(Stream.concat(Stream.of(args), hidden).toArray(String[]::new)));
-    }
-
-    static int run(String... args) {
+        String[] args = Stream.concat(Stream.of(shown), hidden).toArray(String[]::new);
         if (args.length > 0 && TALKATIVE.contains(args[0])) {
             Preload.forAnyCommand();
         }
-        Jvm.loadVectorApi();
+        // A brief command has no compiler that could make vectors fast.
+        if (!Boolean.getBoolean("gavel.brief")) {
+            Jvm.loadVectorApi();
+        }
         if (args.length > 0 && args[0].equals("bid")) {
             Preload.forBids();
         }

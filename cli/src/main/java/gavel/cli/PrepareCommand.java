@@ -28,14 +28,14 @@ import picocli.CommandLine.Command;
                 + "process. 'account create' does it for you; do it again after upgrading gavel or Java.",
         footer = "  gavel prepare")
 final class PrepareCommand extends Action {
-    /** What the JVM records. Its arguments are the options for the cluster and the account, a file of bids, and another lot. */
+    /** What the JVM records. Its arguments are the options for the cluster and the account, a file of bids, another lot, and the option for the auction. */
     static final class Training {
         private Training() {}
 
         public static void main(String[] args) {
             List<List<String>> commands = List.of(
-                    List.of("place", args[3], "1000"),
-                    List.of("replace", args[3], "1100", "--json", "--allow=deposit"),
+                    List.of("place", args[3], "1000.50", "--deposit=5000.00", "--line=1", "--json", args[4]),
+                    List.of("replace", args[3], "1100", "--allow=deposit"),
                     List.of("send", args[2]),
                     List.of("replace", "--file", args[2]),
                     List.of("withdraw", "--file", args[2]),
@@ -62,7 +62,8 @@ final class PrepareCommand extends Action {
         DurableFiles.createFolder(DurableFiles.parent(cache));
         note("Preparing gavel to start quickly. This happens once, and takes some seconds...");
         try (ScratchFolder scratch = new ScratchFolder(DurableFiles.parent(cache));
-                EmbeddedCluster cluster = new EmbeddedCluster(scratch.dir(), 2, 2);
+                // Fewer than three votes would not be checked together, as a real cluster's are.
+                EmbeddedCluster cluster = new EmbeddedCluster(scratch.dir(), 3, 3);
                 Network network = new Network(cluster.folder().cluster())) {
             Practice practice = Practice.open(network.client(), cluster.folder());
             Path draft = scratch.dir().resolve("cache");
@@ -87,7 +88,8 @@ final class PrepareCommand extends Action {
                             "--cluster=" + cluster.folder().clusterFile(),
                             "--account=" + practice.account().path(),
                             file.toString(),
-                            practice.listing().lots().getLast().name()));
+                            practice.listing().lots().getLast().name(),
+                            "--auction=" + practice.listing().name()));
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
         }
         print(Map.of("cache", cache), out -> out.println("Wrote " + cache + "."));
@@ -101,6 +103,8 @@ final class PrepareCommand extends Action {
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         // Without the optimising compiler the Vector API stays unloaded, and a cache cannot hold its classes.
         command.add("-XX:TieredStopAtLevel=1");
+        // With the methods' profiles in it, each command would begin by compiling all that any of these had compiled.
+        command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining"));
         command.addAll(List.of("-XX:AOTCacheOutput=" + cache, "-cp", classPath, Training.class.getName()));
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
