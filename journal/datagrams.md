@@ -181,3 +181,20 @@ Two later commits were read with it.
 - **315f14e0,** in which the dialler says hello first, is sound. An earlier release still gets an answer that names the protocol. A shard that no order has added is told only "it closed the connection during the handshake".
   If the order arrives between the acceptor's two looks at `knowsShard`, it sends no hello, and that one dial fails.
 - **5a27cf4f,** which asks again after a move, is sound. A new round starts with no answers, so none counts twice, and a liar that keeps moving can cause five rounds at most. It helps only if some validator tells of the move.
+
+## A stranger's flood
+
+All senders share the port's one buffer, and a loop that carries bids reads it. `DatagramsTest` holds that loop while a stranger sends 30,000 datagrams, and a request that followed them was lost.
+
+| option | why not |
+| --- | --- |
+| turns, as for strangers' connections | the buffer is full before the process sees who has sent what |
+| a thread that only reads and drops | it takes a core from the bids, and several queues of a network card outrun it |
+| a connected socket for each client | a second file for each connection, and before Linux 6.13 a search through all of them for each datagram |
+| close the port under a flood, and tell the clients | 10,000 frames at once, and what is on its way is lost. Any stranger could so double the packets |
+| **the kernel drops what lacks a pass** | chosen |
+
+Only the last was built. A process draws four random bytes, and tells them to each connection that has proved an account, in the packet of that reply. A filter of four instructions drops all else before it takes room.
+The same test then loses nothing. The pass also tells the client when to probe, which it used to work out by itself.
+
+An account can still flood, and so can a stranger who is told the pass or reads it on the path. The kernel's own time for each packet remains, as for any port. On another system than Linux there is no filter, and the validator says so.

@@ -38,7 +38,7 @@ class MovedValidatorTest {
             Cluster known = new Cluster(real.withMembers(listed), servers.cluster.key());
             Move move = Move.sign(known, 2, 0, 1, Address.of(moved.endpoints().getFirst()), servers.identities.get(1));
             byte[] news = Wire.encode(new Replies.Moves(List.of(move)));
-            byte[] head = new Frames.ReplyHead(Frames.MOVES_ID, news.length, Frames.MOVES, false).bytes();
+            byte[] head = new Frames.ReplyHead(Frames.NEWS_ID, news.length, Frames.MOVES, false).bytes();
             servers.script = asked -> {
                 var _ = asked.channel()
                         .eventLoop()

@@ -14,8 +14,8 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * One end's key for the datagrams that go beside one connection of {@link Frames}. A datagram is the connection's token, a count,
- * and one frame under AES-GCM. For one thread at a time.
+ * One end's key for the datagrams that go beside one connection of {@link Frames}. A datagram is the validator's pass, the
+ * connection's token, a count, and one frame under AES-GCM. For one thread at a time.
  */
 public final class DatagramKey {
     /** A receipt of 14 acks is longer than Ethernet's packets, so a reply may take two fragments. */
@@ -24,7 +24,8 @@ public final class DatagramKey {
     /** Two entries. A probe is as long, so that its echo is under three times what it cost. */
     public static final int MOST_BODY_BYTES = 1_024;
 
-    static final int HEAD_BYTES = 2 * Long.BYTES;
+    static final int TOKEN_AT = Integer.BYTES;
+    static final int HEAD_BYTES = TOKEN_AT + 2 * Long.BYTES;
 
     private static final int TAG_BYTES = 16;
     private static final int SECRET_BYTES = Long.BYTES + 16;
@@ -69,9 +70,10 @@ public final class DatagramKey {
         return ByteBuffer.wrap(secret).getLong();
     }
 
-    public byte[] seal(byte[] head, byte[] body) {
+    public byte[] seal(int pass, byte[] head, byte[] body) {
         int frameBytes = head.length + body.length;
         byte[] datagram = ByteBuffer.allocate(HEAD_BYTES + frameBytes + TAG_BYTES)
+                .putInt(pass)
                 .putLong(token())
                 .putLong(++sealed)
                 .put(head)
@@ -90,7 +92,7 @@ public final class DatagramKey {
     public Optional<ByteBuf> open(byte[] datagram) {
         long count = datagram.length < HEAD_BYTES + TAG_BYTES
                 ? 0
-                : ByteBuffer.wrap(datagram).getLong(Long.BYTES);
+                : ByteBuffer.wrap(datagram).getLong(TOKEN_AT + Long.BYTES);
         if (count <= opened) {
             return Optional.empty();
         }

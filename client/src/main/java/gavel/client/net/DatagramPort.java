@@ -73,7 +73,7 @@ public final class DatagramPort {
         var bytes = packet.content();
         var receiver = bytes.readableBytes() < DatagramKey.HEAD_BYTES
                 ? null
-                : receivers.get(bytes.getLong(bytes.readerIndex()));
+                : receivers.get(bytes.getLong(bytes.readerIndex() + DatagramKey.TOKEN_AT));
         if (receiver != null) {
             receiver.accept(ByteBufUtil.getBytes(bytes), packet.sender());
         }

@@ -25,10 +25,14 @@ public final class Frames {
     /** The status of a reply that others will follow. */
     public static final int PART = 206;
 
-    /** The id and status of a reply that nobody asked for, with the moves in the validator's shard. */
-    public static final int MOVES_ID = 0;
+    /** The id of a reply that nobody asked for. */
+    public static final int NEWS_ID = 0;
 
+    /** The status of news that has the moves in the validator's shard. */
     public static final int MOVES = 103;
+
+    /** The status of news that has the four bytes with which datagrams must begin. */
+    public static final int PASS = 104;
 
     /** The id of a ping that goes as a datagram, and of its echo. */
     public static final int PROBE_ID = 0;

@@ -17,7 +17,6 @@ public record Identity(Cluster cluster, String account, SigningKey key) {
         var _ = link.call(Call.get(Urls.CONNECTION), false)
                 .thenApply(reply -> reply.as(AccountProof.Challenge.class))
                 .thenApply(challenge -> AccountProof.sign(cluster, link.validator(), challenge, account, key))
-                .thenCompose(proof -> link.call(Call.post(Urls.CONNECTION, Wire.encode(proof)), false))
-                .thenRun(link::onProved);
+                .thenCompose(proof -> link.call(Call.post(Urls.CONNECTION, Wire.encode(proof)), false));
     }
 }

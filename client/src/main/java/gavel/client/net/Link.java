@@ -16,6 +16,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -149,12 +150,6 @@ public final class Link {
 
     void ping() {
         submit(PING, _ -> {}, _ -> links.ponged(this), _ -> {});
-    }
-
-    void onProved() {
-        if (datagrams != null) {
-            datagrams.onKnown();
-        }
     }
 
     boolean isReceiving() {
@@ -299,7 +294,7 @@ public final class Link {
 
     private int mostReplyBytes(int id) {
         Request request = unanswered.getOrDefault(id, watches.get(id));
-        return id == Frames.MOVES_ID
+        return id == Frames.NEWS_ID
                 ? MOST_MOVES_BYTES
                 : request == null ? 0 : request.call().mostReplyBytes();
     }
@@ -307,8 +302,12 @@ public final class Link {
     private void received(Frames.ReplyHead head, byte[] body) {
         boolean notice = head.status() == Frames.NOTICE;
         Request request = unanswered.get(head.id());
-        if (head.id() == Frames.MOVES_ID && head.status() == Frames.MOVES) {
+        if (head.id() == Frames.NEWS_ID && head.status() == Frames.MOVES) {
             hearMoves(body);
+        } else if (head.id() == Frames.NEWS_ID && head.status() == Frames.PASS && body.length == Integer.BYTES) {
+            if (datagrams != null) {
+                datagrams.onPass(ByteBuffer.wrap(body).getInt());
+            }
         } else if (watches.containsKey(head.id())) {
             links.routes().onReceiving(validator);
             (head.status() == Frames.PART ? watches.get(head.id()) : watches.remove(head.id()))

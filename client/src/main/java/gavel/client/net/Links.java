@@ -102,13 +102,9 @@ public final class Links implements Transport {
     public void identify(Identity account, int except) {
         if (identity.filter(account::hasKeyOf).isEmpty()) {
             identity = Optional.of(account);
-            List.copyOf(links.values()).stream().filter(Link::isOpen).forEach(link -> {
-                if (link.validator() == except) {
-                    link.onProved();
-                } else {
-                    account.proveOn(link);
-                }
-            });
+            List.copyOf(links.values()).stream()
+                    .filter(link -> link.isOpen() && link.validator() != except)
+                    .forEach(account::proveOn);
         }
     }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -27,7 +28,7 @@ final class SentDatagrams {
     private final DatagramKey key = DatagramKey.forClient();
     private final List<Integer> unsettled = new ArrayList<>(0);
     private boolean isOffered;
-    private boolean isKnown;
+    private OptionalInt pass = OptionalInt.empty();
     private boolean works;
     private int probes;
 
@@ -44,15 +45,15 @@ final class SentDatagrams {
         return offer;
     }
 
-    /** The validator takes datagrams only once the connection has proved an account. */
-    void onKnown() {
-        isKnown = true;
+    /** The validator gives it once the connection has proved an account. */
+    void onPass(int given) {
+        pass = OptionalInt.of(given);
         probe();
     }
 
     /** The echo is as long as any reply. */
     void onEcho() {
-        works = true;
+        works = pass.isPresent();
         probes = 0;
     }
 
@@ -64,7 +65,7 @@ final class SentDatagrams {
                 && unsettled.size() < MOST_UNSETTLED;
         if (fits) {
             unsettled.add(id);
-            port.send(key.seal(head, body), address);
+            port.send(key.seal(pass.orElseThrow(), head, body), address);
         }
         return fits;
     }
@@ -95,12 +96,12 @@ final class SentDatagrams {
     }
 
     private void probe() {
-        if (isKnown && !works && probes < MOST_PROBES) {
+        if (pass.isPresent() && !works && probes < MOST_PROBES) {
             probes++;
             byte[] padding = new byte[DatagramKey.MOST_BODY_BYTES];
             byte[] head =
                     new Frames.RequestHead(Frames.PROBE_ID, padding.length, Frames.PING, Optional.empty()).bytes();
-            port.send(key.seal(head, padding), address);
+            port.send(key.seal(pass.getAsInt(), head, padding), address);
         }
     }
 }

@@ -89,6 +89,10 @@ public final class Caller {
         return provedKey.filter(key::equals).isPresent();
     }
 
+    boolean hasProvedAnAccount() {
+        return provedAccount;
+    }
+
     /** Whether it has neither proved an account nor had a receipt. */
     public boolean isUnknown() {
         return !hadReceipt && !provedAccount;

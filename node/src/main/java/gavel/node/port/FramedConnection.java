@@ -147,16 +147,21 @@ final class FramedConnection extends ByteToMessageDecoder {
         return request;
     }
 
-    /** The news goes with a reply, so it costs no packet, and nothing at all while nothing has moved. */
-    private void tellMoves() {
+    /** The news goes with a reply, so it costs no packet, and nothing at all while there is none. */
+    private void tellNews() {
+        if (datagrams != null) {
+            datagrams.passIfDue().ifPresent(pass -> tell(Frames.PASS, pass));
+        }
         List<Move> known = moves.get();
         if (!known.equals(toldMoves) && System.nanoTime() - movesDueNs >= 0) {
             toldMoves = known;
             movesDueNs = System.nanoTime() + BETWEEN_MOVES_NS;
-            byte[] body = Wire.encode(new Replies.Moves(known));
-            replies.add(
-                    new Frames.ReplyHead(Frames.MOVES_ID, body.length, Frames.MOVES, false).bytes(), body, body.length);
+            tell(Frames.MOVES, Wire.encode(new Replies.Moves(known)));
         }
+    }
+
+    private void tell(int status, byte[] news) {
+        replies.add(new Frames.ReplyHead(Frames.NEWS_ID, news.length, status, false).bytes(), news, news.length);
     }
 
     private void moveIfKnown() {
@@ -245,6 +250,7 @@ final class FramedConnection extends ByteToMessageDecoder {
         @Override
         public void replyInPart(byte[] body) {
             if (!answered) {
+                tellNews();
                 replies.add(
                         new Frames.ReplyHead(head.id(), body.length, Frames.PART, false).bytes(), body, body.length);
             }
@@ -290,7 +296,7 @@ final class FramedConnection extends ByteToMessageDecoder {
 
         private void end(int status, byte[] body, int ownBytes) {
             if (!answered) {
-                tellMoves();
+                tellNews();
                 send(new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum), body, ownBytes);
                 finish();
             }

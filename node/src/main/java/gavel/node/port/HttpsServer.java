@@ -6,6 +6,8 @@ import gavel.client.net.Frames;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
 import gavel.protocol.Move;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -20,6 +22,7 @@ import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -187,6 +190,10 @@ public final class HttpsServer implements AutoCloseable {
         heldBytes.resize(bounds.heldBytes());
     }
 
+    Channel datagramSocket() {
+        return Objects.requireNonNull(datagrams).socket().bound().channel();
+    }
+
     long heldBytes() {
         return heldBytes.total();
     }
@@ -217,13 +224,24 @@ public final class HttpsServer implements AutoCloseable {
 
     private void listenForDatagrams(InetSocketAddress address) {
         DatagramPort socket = new DatagramPort(knownLoops.next(), transport.datagramChannelFactory(), address);
-        datagrams = new TakenDatagrams.Port(socket, site.watcher());
+        int pass = new SecureRandom().nextInt();
+        datagrams = new TakenDatagrams.Port(socket, pass, site.watcher());
         if (!socket.bound().awaitUninterruptibly().isSuccess()) {
             site.log(HttpsServer.class)
                     .warn(
                             "UDP port {} cannot be opened, so bids take twice the packets: {}",
                             address.getPort(),
                             SocketErrors.describe(socket.bound().cause()));
+            return;
+        }
+        try {
+            PassFilter.attach(socket.bound().channel(), pass);
+        } catch (ChannelException e) {
+            site.log(HttpsServer.class)
+                    .warn(
+                            "UDP port {} cannot be filtered, so strangers' datagrams can crowd out bids: {}",
+                            address.getPort(),
+                            SocketErrors.describe(e));
         }
     }
 

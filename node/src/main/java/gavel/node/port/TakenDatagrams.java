@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -25,8 +26,8 @@ final class TakenDatagrams {
     private static final int MOST_QUEUED = 64;
     private static final byte[] ECHO = new byte[DatagramKey.MOST_REPLY_BYTES];
 
-    /** A validator's UDP socket, and what may stand in its way. */
-    record Port(DatagramPort socket, SocketWatcher watcher) {}
+    /** A validator's UDP socket, the pass that its {@link PassFilter} asks for, and what may stand in its way. */
+    record Port(DatagramPort socket, int pass, SocketWatcher watcher) {}
 
     private final Port port;
     private final Caller caller;
@@ -42,6 +43,8 @@ final class TakenDatagrams {
     /** No request up to this one is taken any more. */
     private int lastId;
 
+    private boolean hasPass;
+
     TakenDatagrams(Port port, Caller caller, String offer, BiConsumer<Frames.RequestHead, byte[]> requests)
             throws ProtocolException {
         this.port = port;
@@ -51,6 +54,16 @@ final class TakenDatagrams {
         if (!port.socket().add(key.token(), this::queue)) {
             throw new ProtocolException("another connection has that token");
         }
+    }
+
+    /** The pass, the first time that this is asked after the connection has proved an account. */
+    Optional<byte[]> passIfDue() {
+        if (hasPass || !caller.hasProvedAnAccount()) {
+            return Optional.empty();
+        }
+        hasPass = true;
+        return Optional.of(
+                ByteBuffer.allocate(Integer.BYTES).putInt(port.pass()).array());
     }
 
     /** Returns false if it must go on the stream. */
@@ -82,7 +95,7 @@ final class TakenDatagrams {
 
     /** On the port's thread. */
     private void queue(byte[] datagram, InetSocketAddress from) {
-        if (!caller.isUnknown() && caller.isAt(from.getAddress()) && queued.get() < MOST_QUEUED) {
+        if (caller.hasProvedAnAccount() && caller.isAt(from.getAddress()) && queued.get() < MOST_QUEUED) {
             queued.incrementAndGet();
             caller.execute(() -> {
                 queued.decrementAndGet();
@@ -115,7 +128,7 @@ final class TakenDatagrams {
 
     private void send(byte[] head, byte[] body) {
         if (client != null && port.watcher().passesDatagram(caller.channel())) {
-            port.socket().send(key.seal(head, body), client);
+            port.socket().send(key.seal(port.pass(), head, body), client);
         }
     }
 }

@@ -19,6 +19,10 @@ import gavel.protocol.api.Urls;
 import gavel.wire.Wire;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A real client's link to a real port, whose requests the test answers. */
@@ -105,6 +111,40 @@ class DatagramsTest implements SocketWatcher {
 
         answer(request, 1);
         assertThat(reply.join().body()).hasSize(1);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aStrangersFloodLosesNoRequestEvenWhileThePortIsNotRead() throws Exception {
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        CompletableFuture<Void> flooded = new CompletableFuture<>();
+        Channel port = server.datagramSocket();
+        port.eventLoop().execute(() -> {
+            held.complete(null);
+            flooded.join();
+        });
+        held.join();
+        int before = datagrams.get();
+        CompletableFuture<Reply> reply;
+        try (DatagramSocket stranger = new DatagramSocket()) {
+            int number = ((InetSocketAddress) port.localAddress()).getPort();
+            // Far more than its buffer holds. The small ones fill what the large ones leave.
+            for (int bytes : new int[] {1_000, 40}) {
+                for (int i = 0; i < 15_000; i++) {
+                    stranger.send(new DatagramPacket(new byte[bytes], bytes, InetAddress.getLoopbackAddress(), number));
+                }
+            }
+            reply = submit("/now");
+            // The link writes in the turn after the one that took the request.
+            CompletableFuture.runAsync(() -> {}, links.loop())
+                    .thenRunAsync(() -> {}, links.loop())
+                    .join();
+        } finally {
+            flooded.complete(null);
+        }
+
+        assertThat(reply.join().status()).isEqualTo(204);
+        assertThat(datagrams).as("it and its answer were datagrams").hasValue(before + 2);
     }
 
     @Override

@@ -100,14 +100,17 @@ class FramedConnectionTest {
         socket.getOutputStream()
                 .write(new Frames.RequestHead(1, Frames.NO_BODY, Frames.PING, Optional.of(key.offer())).bytes());
         assertThat(read(socket).status()).isEqualTo(204);
-        IntFunction<byte[]> request = id -> key.seal(head(id, "/thread", Frames.NO_BODY), new byte[0]);
+        // A stranger may have been told the pass by an account.
+        int pass = passOfAnotherConnection();
+        arrived.set(0);
+        IntFunction<byte[]> request = id -> key.seal(pass, head(id, "/thread", Frames.NO_BODY), new byte[0]);
         try (DatagramSocket udp = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"));
                 DatagramSocket elsewhere = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.2"))) {
             send(udp, request.apply(2));
             socket.getOutputStream().write(head(3, Frames.PING, Frames.NO_BODY));
             assertThat(read(socket).status()).isEqualTo(204);
             assertThat(arrived).as("from a stranger").hasValue(0);
-            var _ = ask(socket, "/prove");
+            assertThat(prove(socket)).isEqualTo(pass);
             socket.getOutputStream().write(head(5, Frames.PING, Frames.NO_BODY));
             assertThat(read(socket).status()).isEqualTo(204);
 
@@ -116,10 +119,10 @@ class FramedConnectionTest {
             byte[] changed = request.apply(7);
             changed[changed.length - 1]++;
             send(udp, changed);
-            send(udp, Arrays.copyOf(request.apply(8), 20));
+            send(udp, Arrays.copyOf(request.apply(8), 24));
             send(udp, new byte[3]);
             // Its echo would be 65 times as long.
-            send(udp, key.seal(head(Frames.PROBE_ID, Frames.PING, Frames.NO_BODY), new byte[0]));
+            send(udp, key.seal(pass, head(Frames.PROBE_ID, Frames.PING, Frames.NO_BODY), new byte[0]));
             byte[] sound = request.apply(9);
             send(udp, sound);
             send(udp, sound);
@@ -342,6 +345,22 @@ class FramedConnectionTest {
         socket.setSSLParameters(parameters);
         socket.setTcpNoDelay(true);
         return socket;
+    }
+
+    private int passOfAnotherConnection() throws Exception {
+        SSLSocket socket = connect();
+        Optional<String> offer = Optional.of(DatagramKey.forClient().offer());
+        socket.getOutputStream().write(new Frames.RequestHead(1, Frames.NO_BODY, Frames.PING, offer).bytes());
+        assertThat(read(socket).status()).isEqualTo(204);
+        return prove(socket);
+    }
+
+    /** Returns the pass, which comes ahead of the reply. */
+    private int prove(SSLSocket socket) throws Exception {
+        Reply news = ask(socket, "/prove");
+        assertThat(news.status()).isEqualTo(Frames.PASS);
+        var _ = read(socket);
+        return ByteBuffer.wrap(news.body()).getInt();
     }
 
     private void send(DatagramSocket from, byte[] datagram) throws IOException {
