@@ -70,6 +70,7 @@ An auction keeps [the edition](../docs/ledger.md#editions-of-the-rules) under wh
   A *successor* is a new bid that follows a conditional withdrawal, or a change of such a bid. It lapses only for a sweep, or for an unconditional entry that is not a new price of the bid below it.
 
 A plain bid has zeros for its line and its revision, and a book ends it only if a read has shown it. A conditional change adds 32 to its kind, and has the revision that it names in place of a set's tag. A successor adds 96.
+In such an auction, a conditional change or a bid that has moved to another line frees no deposit before the close, if its account has over 1,024 entries there.
 The rules give the status `void` to an entry in a form that only earlier releases took.
 
 ### Marks
