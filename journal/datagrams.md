@@ -148,12 +148,13 @@ so a rush wait of 150 ms needs shorter ticks, and not fewer packets.
 
 ## The format
 
-A framed connection that has proved an account or had a receipt may also send single requests to the same port by UDP, from the same address. That spares TCP's acknowledgments.
+A framed connection that has proved an account may also send single requests to the same port by UDP, from the same address. That spares TCP's acknowledgments.
 
 | step | what is sent |
 | --- | --- |
 | offer | A ping's `Authorization` is 48 hex digits: a random token of 8 bytes, and a key of 16. |
-| datagram | The token, a count from 1 (8 bytes), and one message under AES-GCM. The nonce is 0 from the client or 1 from the validator (4 bytes), and the count. One whose count is not above the last is dropped. |
+| pass | After the offer and the proof, the validator sends a reply with id 0, status 104 and 4 bytes, unasked. The kernel drops a datagram that does not begin with those. |
+| datagram | The pass, the token, a count from 1 (8 bytes), and one message under AES-GCM. The nonce is 0 from the client or 1 from the validator (4 bytes), and the count. One whose count is not above the last is dropped. |
 | probe | A ping as a datagram, with a body of at least 1,024 bytes, gets an echo with id 0 and a body of 2,800 bytes. |
 | request | Its id must be above that of every earlier datagram and ping. Its notices and its answer come as datagrams, unless the body is over 2,800 bytes. A standby's 204 comes on the stream. |
 | settle | Nothing is sent twice. A pong on the stream lists the earlier datagrams' ids that are still under way (4 bytes each), and their answers follow on the stream. Any other that has no answer was lost, on its way there or back. |

@@ -110,6 +110,7 @@ Peers store a move and pass it through the shard and along the tree, and validat
 - **A spare costs a liar,** as any empty disk does. Six liars and eight honest processes may have acked a bid. If the eight are cut off, a spare for one of them completes a quorum that does not know it.
   So silence, which liars can arrange, never starts a takeover: the organisation must say that its machine is gone. Of a spare's 13 peers only one may be refilling too, so spares bring back a shard of 12, and no smaller one.
 - **An old machine that still runs** stops voting and hands over all that it has promised, before the new one says anything. That takes no liar's place, if it stays on until the new one has refilled.
+  Urgent orders that it holds are not handed over, so for those it counts as a lost disk until a peer offers them. The new machine cannot hand over in its turn until it is ready.
 
 A spare fetches settled auctions only once a close that is near has settled.
 
