@@ -263,7 +263,7 @@ public class CloseSpeed {
         int running;
 
         Machine(int number) {
-            slowness = number > 21 - Integer.getInteger("slow", 0) ? 3 : 1;
+            slowness = Integer.getInteger("slowness", 1) * (number > 21 - Integer.getInteger("slow", 0) ? 3 : 1);
             self = new Self(keys.cluster(), new Peer(number, 0), keys.identity(number), this);
             self.activate();
             Consumer<Command> toLog = command -> submit(nowNs + LOG_NS, command);

@@ -85,7 +85,7 @@ final class BucketSum<E> {
         total = curve.point();
         addend = curve.addend();
         int longestSlice = countReaching(slices.getFirst(), 0);
-        addendsStart = lanes * magnitudes * Curve.POINT;
+        addendsStart = lanes * magnitudes * curve.spillSize();
         Scratch scratch = SCRATCH.get();
         if (scratch.points.length < addendsStart + longestSlice * addendSize) {
             scratch.points = new long[addendsStart + longestSlice * addendSize];
@@ -280,7 +280,7 @@ final class BucketSum<E> {
         for (int left = endingLanes; left != 0; left &= left - 1) {
             int lane = Integer.numberOfTrailingZeros(left);
             do {
-                curve.storeLane(running, lane, points, (--unsaved[lane] * lanes + lane) * Curve.POINT);
+                curve.spillLane(running, lane, points, (--unsaved[lane] * lanes + lane) * curve.spillSize());
             } while (unsaved[lane] > 0 && ends[lane][unsaved[lane]] == step);
         }
     }
@@ -308,7 +308,7 @@ final class BucketSum<E> {
 
     private void addSavedSums() {
         for (int saved = 0; saved < magnitudes; saved++) {
-            curve.load(running, points, saved * lanes);
+            curve.loadSpilled(running, points, saved * lanes);
             curve.prepare(addend, running);
             curve.add(total, addend);
         }

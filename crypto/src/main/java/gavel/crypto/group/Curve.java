@@ -158,6 +158,32 @@ final class Curve<E> {
         field.store(p.t, lane, to, offset + T);
     }
 
+    /** The longs that {@link #spillLane} writes. */
+    int spillSize() {
+        return 4 * field.spillSize();
+    }
+
+    /** Like {@link #storeLane}, in the field's own form. */
+    void spillLane(Point<E> p, int lane, long[] to, int offset) {
+        int size = field.spillSize();
+        field.spill(p.x, lane, to, offset);
+        field.spill(p.y, lane, to, offset + size);
+        field.spill(p.z, lane, to, offset + 2 * size);
+        field.spill(p.t, lane, to, offset + 3 * size);
+    }
+
+    /** Loads a spilled point into each lane, from {@code first} on. */
+    void loadSpilled(Point<E> p, long[] points, int first) {
+        int size = field.spillSize();
+        for (int lane = 0; lane < lanes; lane++) {
+            offsets[lane] = (first + lane) * 4 * size;
+        }
+        field.gatherSpilled(p.x, points, offsets, 0);
+        field.gatherSpilled(p.y, points, offsets, size);
+        field.gatherSpilled(p.z, points, offsets, 2 * size);
+        field.gatherSpilled(p.t, points, offsets, 3 * size);
+    }
+
     /** An addition's e and h. */
     private void crossProducts(Point<E> p, E plus, E minus) {
         field.plusMinus(b, a, p.x, 1, p.y);
