@@ -233,6 +233,8 @@ public enum Timer {
      * and as long is left for the result.
      */
     OPENING_OVERDUE(ofSeconds(15)),
+    /** A validator that has held up receipts so lately is likely to hold up the shares too. */
+    LAG_AT_A_CLOSE(ofSeconds(10)),
     /** Between repeats of a tally's messages. */
     TALLY_RETRY(ofMillis(200)),
     /** The wait for a tally, a result or a page of rows, before another peer is asked. */

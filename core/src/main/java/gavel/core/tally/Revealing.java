@@ -3,6 +3,7 @@ package gavel.core.tally;
 import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>During bidding, firm batches go into the {@link Register}, one job at a time.
- *   <li>From the close entry, beside the opening, the funds are judged, and each lot is sorted and hashed. One core does that only when idle, until its shard is held.
+ *   <li>From the close entry, beside the opening, the funds are judged, and each lot is sorted and hashed. Until its shard is held, the hashing gets only idle cores.
  *   <li>With the amounts comes the credit limit, if the auction has one.
  * </ol>
  */
@@ -91,14 +92,21 @@ final class Revealing {
         }
     }
 
-    /** Every shard waits for this one's hold, and on one core the shares for that would lose whatever this takes. */
+    /**
+     * The ranking is one long job, so it starts early. But the hold may wait for a validator that has one core or has lagged
+     * in the rush, and the result needs only a majority's rows.
+     */
     private boolean givesWay() {
         return register != null
-                && self.host().workers() == 1
+                && (self.host().workers() == 1 || self.strain().hasLaggedWithin(Timer.LAG_AT_A_CLOSE.duration()))
                 && auction.closeEntry().isPresent()
-                && !auction.held(self.shard())
-                && auction.unlock().isEmpty()
-                && self.host().spareWorkers() == 0;
+                && freeWorkers() == 0;
+    }
+
+    /** Niceness is not enough: the kernel gathers nice threads on one core, and leaves them all of it. */
+    private int freeWorkers() {
+        boolean isHeld = auction.held(self.shard()) || auction.unlock().isPresent();
+        return isHeld ? self.host().workers() : self.host().spareWorkers();
     }
 
     private int firmEntries() {
@@ -150,6 +158,7 @@ final class Revealing {
         ParallelTask.over(
                 self.host(),
                 parts,
+                this::freeWorkers,
                 () -> opened.get().isPresent() ? Host.Priority.NORMAL : Host.Priority.BACKGROUND,
                 part -> paging.hash(part, parts),
                 pages -> {

@@ -119,11 +119,12 @@ class TallyingTest {
         assertThat(day.at(1, 0).results.published(day.auction.id())).isPresent();
     }
 
-    @Test
-    void oneFullCoreLeavesItsRowsUntilItIsIdleOrTheShardIsHeld() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFullMachineLeavesItsRowsUntilItIsIdleOrTheShardIsHeld(boolean oneCore) {
         Tallies day = new Tallies(1);
         for (int validator = 1; validator <= 2; validator++) {
-            day.at(validator, 0).host.oneCore = true;
+            day.at(validator, 0).host.oneCore = oneCore;
             day.at(validator, 0).host.coresFull = true;
         }
         day.runMs(500);
