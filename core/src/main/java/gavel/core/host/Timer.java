@@ -197,6 +197,8 @@ public enum Timer {
     LAST_BIDS(ofSeconds(1)),
     /** How often a quiet process looks for the chunks that have waited long enough for links. */
     LINK_WAIT(ofSeconds(1)),
+    /** So near the close the rush leaves few idle cores, and the morning's chunks should have their shares. */
+    FULL_CORES(ofSeconds(12)),
     /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
     LAST_SECONDS(ofSeconds(5)),
     /**

@@ -21,9 +21,6 @@ import java.util.stream.Stream;
  */
 final class Deferral {
 
-    /** Machines that open so many have time for shares until {@link Timer#LAST_SECONDS}. */
-    private static final int ROOMY_HEADS_PER_SECOND = 25_000;
-
     private final Self self;
     private final long closeNs;
     private int addedSinceCount;
@@ -93,19 +90,12 @@ final class Deferral {
     }
 
     /**
-     * A chunk waits for most of the time that is left until the last seconds. In those, when receipts leave little room for
-     * shares, it waits for only a part. A longer wait would save shares, but would leave more of them for the close.
+     * A chunk waits for most of the time that is left until the rush fills the cores. From then on it waits for only a part.
+     * A longer wait would save shares, but would leave more of them for the close.
      */
     private boolean isDue(long stampNs, long seenNs) {
-        long earlyNs = (closeNs - lastSecondsNs() - stampNs) / 10 * 8;
+        long earlyNs = (closeNs - Timer.FULL_CORES.ns() - stampNs) / 10 * 8;
         long lateNs = (closeNs - Timer.LAST_BIDS.ns() - stampNs) / 10 * 3;
         return seenNs - stampNs >= Math.max(earlyNs, lateNs);
-    }
-
-    /** The slower a shard's machines are, the earlier the rush fills them. */
-    private long lastSecondsNs() {
-        long leastNs = Timer.LAST_SECONDS.ns();
-        long heads = Math.max(1, self.liveness().quorumHeadsPerSecond());
-        return Math.clamp(leastNs * ROOMY_HEADS_PER_SECOND / heads, leastNs, 3 * leastNs);
     }
 }
