@@ -80,4 +80,30 @@ class WithdrawLotsTest extends Market {
         assertThat(ok("auction lots")).contains("80 MW", "Ties: equal");
         assertThat(run("bid list").toString()).contains("excluded", "changed what its lot delivers");
     }
+
+    @Test
+    void norDoesItCarryABidToAnotherBorderOrHour() throws IOException {
+        enrol("moved");
+        String heading = "lot,reserve,deposit,quantity,border,delivery_start\n";
+        ok("exchange list %s --name moved --close +1h", file("lots", heading + """
+                reversed,1,500,80,DE>FR,2099-03-01T00:00+01:00
+                later,1,500,80,DE>FR,2099-03-01T01:00+01:00
+                respelt,1,500,80,DE>FR,2099-03-01T02:00+01:00
+                labelled,1,500,80,,
+                """));
+        ok("bid send %s", file("bids", "lot,amount,quantity\nreversed,9,5\nlater,9,5\nrespelt,9,5\nlabelled,9,5\n"));
+        ok("exchange postpone %s --name moved --close +2h --reason Labels", file("lots", heading + """
+                reversed,1,500,80,FR>DE,2099-03-01T00:00+01:00
+                later,1,500,80,DE>FR,2099-03-01T18:00+01:00
+                respelt,1,500,60,DE>FR,2099-03-01T01:00Z
+                labelled,1,500,80,DE>FR,2099-03-01T03:00+01:00
+                """));
+
+        Ran again = run("bid again");
+        assertThat(again.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(again.toString()).contains("changed what its lot delivers");
+        assertThat(run("bid list --csv").out().lines().filter(line -> line.contains("acknowledged")))
+                .map(line -> line.substring(0, line.indexOf(',')))
+                .containsExactlyInAnyOrder("respelt", "labelled");
+    }
 }

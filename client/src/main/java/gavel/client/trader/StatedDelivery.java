@@ -37,6 +37,19 @@ final class StatedDelivery {
         return Optional.empty();
     }
 
+    /** Whether two listings of a lot sell other goods. A label that only one of them has says nothing. */
+    static boolean differ(Listing.Lot one, Listing.Lot other) {
+        return !one.delivery().equals(other.delivery())
+                || (!one.product().equals(other.product())
+                        && COLUMNS.stream()
+                                .anyMatch(column -> one.product()
+                                        .flatMap(it -> listed(it, column))
+                                        .flatMap(first -> other.product()
+                                                .flatMap(it -> listed(it, column))
+                                                .filter(second -> !agree(column, Texts.visible(first), second)))
+                                        .isPresent()));
+    }
+
     private static Optional<String> listed(Product product, String column) {
         return switch (column) {
             case "border" -> product.border();

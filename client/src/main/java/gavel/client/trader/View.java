@@ -157,15 +157,15 @@ final class View {
                         .filter(_ -> isForOtherGoods(word)));
     }
 
-    /** An amount for a whole lot is no price for each MWh, and one for an hour is none for a day. */
+    /** An amount for a whole lot is no price for each MWh, and one for an hour is none for a day, another hour or another border. */
     private boolean isForOtherGoods(Word word) {
-        return age(word) > 0
-                && listings.reversed().subList(0, age(word) + 1).stream()
-                                .flatMap(listing -> listing.terms().flatMap(terms -> terms.lot(word.id.lot())).stream())
-                                .map(Listing.Lot::delivery)
-                                .distinct()
-                                .count()
-                        > 1;
+        if (age(word) == 0) {
+            return false;
+        }
+        List<Listing.Lot> since = listings.reversed().subList(0, age(word) + 1).stream()
+                .flatMap(listing -> listing.terms().flatMap(terms -> terms.lot(word.id.lot())).stream())
+                .toList();
+        return since.stream().anyMatch(lot -> StatedDelivery.differ(since.getLast(), lot));
     }
 
     /** Whether a revocation or a suspension has ended it, in its own listing or a later one. */
