@@ -461,3 +461,13 @@ Each allows one more answer and no other bid. The three histories in `CautiousAn
 | "a folder that lacks that reference" still tells of a void step | a folder had a reference if it had changed that bid, even by its lot | only if one of its commands spelt it out |
 | after a postponement, "that folder lists a bid whose withdrawal had no receipt as `unconfirmed`" | only if the withdrawal had not arrived, which a cancelled listing cannot prove | also if its command ended unconfirmed |
 | among void bids, a row "is stale if any of its lot's lines had it and lost it" | a bid that was withdrawn after it became void might stop a row only on its own line | on any line of the lot |
+A second model found each answer in the manual, and judged the change sound. It also read the oracle's `Uplink`, where a late read now ends when an entry is sent and not when one arrives.
+
+| later change | verdict |
+| --- | --- |
+| `RollLiarsTest.oneValidatorSuffices` | stricter. Only the first validator answers, and the questions are counted |
+| `RollLiarsTest`, slow handshakes | **Looser on a slow run,** after a failure. It allows one more question for each 250 ms that passed, which is the client's rule |
+| `RollLiarsTest`, the page at a close | as strict. The marked case has a new name and the same body, and a silent validator has a case that passes |
+| `client.test.ts`, one validator's extract | The client's timers are held, so it would not notice one that is too short. It now shows that a doctored extract is passed over with no timer |
+| `deadline.ts`, `WarmUpTest`, `FramedConnectionTest` | as strict |
+| `Slicer` gives real processes load hosts of their own | **An easier workload, chosen after misses.** The rows and checks are the same, and no trader's machine starts others' processes. Real days before and after e9c35bd5 are not comparable |

@@ -93,3 +93,15 @@ On 581172c6, which has those three fixes, 5,000 histories of each of the four se
 
 In each, what stands is what the model wants, and the client stops or doubts where the model expects success. `CautiousAnswersTest` marks all four. By reading, the manual takes the client's side in two: the folder that lacks a reference's text, and the stale void bid.
 The model was left alone, since whoever changes it must not have read the client.
+
+## Twenty thousand more
+
+On 6bd8f80c, 5,000 of each set ran from the seeds 4,000,000, 4,010,000, 4,020,000 and 4,030,000, at 0.34 core-seconds each. **Five failed,** in three shapes.
+
+| history | whose fault | mended |
+| --- | --- | --- |
+| `set north 30; stalled_entries replace north 20; other put north 20 a` | The client's. It confirmed the replacement, though the other machine's bid stood, with the same amount and another reference | A replacement now compares references as a new bid does |
+| `slow_questions put_book north 50; late_read replace north 20` | The harness's. A slow copy of the book ended the second command's fault, so that command rightly succeeded | The fault ends when an entry is sent |
+| a withdrawal with a lost receipt, `postpone`, `list`, three times | The model's. It is one of the three marked above | The manual gives the client's answer in all three, so [the model changed](changed-tests.md#a-fourth-reader) |
+
+A first guess was that the client could tell that the withdrawal had arrived. A cancelled listing gives no receipt, so it cannot know that another machine's read would show it too.

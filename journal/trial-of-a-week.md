@@ -42,3 +42,21 @@ One mismatch was the record's. After a postponement, `bid again` copied three ro
 ## Not tried
 
 Sending from the desk's page, which was only read in Chromium; `revoke-key`; the alerts in Prometheus; systemd; warm validators; more than four validators; adding a removed shard again.
+
+## A second trial, of what that left out
+
+Another model tester ran the tarball of c3b40f26 on four validators, set up by the administrator's manual, on four shared cores.
+
+| part | what happened |
+| --- | --- |
+| the desk's page in Chromium, as four named users | Typed bids, a file of new amounts, a preview of a border's book and the dialog did what they showed. Another border and a lot with no border were refused. Withdraw was disabled once a colleague had changed that bid. A book whose user lost the right after its preview was not sent |
+| the page in an outage | Two users' replacements waited. One's rights were narrowed meanwhile, and only the other's was sent. Both pages and the log said so |
+| 39 odd calls from Python and to the API | Empty, misspelt and foreign borders, another lot's slot or reference, and odd numbers and lines each got a refusal or the evident meaning |
+| `revoke-key` | A colleague's key could not sign it. The revoked key's pass, its reads, its orders and a payout that it had co-signed were refused. With no quorum, two validators held a revocation, and a credit that the same key had sent meanwhile never acted. The audit named each signer |
+| the unit | `systemd-analyze verify` of systemd 252 passes, and `security` gives 1.6. The validators wrote nothing to their config folders, which the unit makes read-only. **No running systemd was at hand** |
+
+**One wrong bid.** A postponement kept a lot's name and reversed its border. `bid again` placed the old price there and exited with 0, and neither it nor `bid list` said anything.
+Only a lot's kind and minutes were compared. A changed border, EIC or start now voids the bid too, in `WithdrawLotsTest`. Stopping at a slip was the other choice, but a void bid needs no new rule, and the trader sends its file again.
+
+The seven scripts of 5.0.0's wrong answers, and their controls, all exited with 0 on 6bd8f80c, unchanged and at the first try. The other wrong answers have histories in the oracle or tests of the page, and no script.
+Ten times the standard day's bids was not timed for any command. Ten times its accounts, lots or points was, in each command's entry.
