@@ -10,6 +10,7 @@ import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
 import gavel.client.policy.Timer;
+import gavel.client.policy.Trail;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
@@ -175,6 +176,7 @@ public final class RollReader {
         private final Links links;
         private final CompletableFuture<Optional<Answer>> result = new CompletableFuture<>();
         private final long beganNs = System.nanoTime();
+        private final Trail trail = Trail.begin();
         private List<Integer> order = List.of();
         private final List<Integer> asked = new ArrayList<>();
 
@@ -229,16 +231,19 @@ public final class RollReader {
             timer.cancel();
             long triedNs = System.nanoTime() - beganNs;
             if (result.isDone()) {
+                trail.end("a roll", BUSY_PATIENCE.toMillis());
                 return;
             } else if (failed == order.size()
                     || links.isClosed()
                     || triedNs >= longest().toNanos()) {
+                trail.end("a roll in vain", 0);
                 restUntilNs = System.nanoTime() + Math.max(REST.toNanos(), 2 * triedNs);
                 result.complete(Optional.empty());
                 return;
             }
             for (; dialled < Math.min(count, order.size()); dialled++) {
                 Link link = links.to(order.get(dialled));
+                trail.note("dial", link.validator());
                 var _ = link.tried().thenRun(() -> {
                     ready.add(link);
                     if (asked.size() < wanted && !result.isDone()) {
@@ -303,6 +308,7 @@ public final class RollReader {
         private void ask(Link link) {
             int validator = link.validator();
             asked.add(validator);
+            trail.note("ask", validator);
             Moment began = Moment.now();
             RollQuestion question = question(validator, holder);
             CompletableFuture<Reply> answer =
@@ -323,6 +329,7 @@ public final class RollReader {
             boolean isBusy = !answer.isCompletedExceptionally()
                     && answer.resultNow().isBusy()
                     && !answer.resultNow().withoutQuorum();
+            trail.note(isBusy ? "busy" : "ended", link.validator());
             isSlow |= isBusy;
             if (isBusy) {
                 busy.add(link);
