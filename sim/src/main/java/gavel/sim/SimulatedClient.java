@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The real client's policy, for one auction and shard, on simulated connections. A process that is down says nothing. */
 final class SimulatedClient implements Transport, Errands {
-    private static final int STANDING = 2;
+    static final int STANDING = 2;
     private static final long DIAL_TIMEOUT_NS = 5 * Agenda.SECOND;
 
     /** What a client asks of a process. */
@@ -171,6 +171,11 @@ final class SimulatedClient implements Transport, Errands {
 
     /** It starts to open its connections at once. {@code doors} are the machines of one shard. */
     SimulatedClient(Cluster cluster, Sale sale, List<Machine> doors, Front front, Agenda agenda, Dice dice) {
+        this(cluster, sale, doors, front, agenda, dice, STANDING);
+    }
+
+    SimulatedClient(
+            Cluster cluster, Sale sale, List<Machine> doors, Front front, Agenda agenda, Dice dice, int standing) {
         this.cluster = cluster;
         this.sale = sale;
         this.doors = doors;
@@ -179,7 +184,7 @@ final class SimulatedClient implements Transport, Errands {
         this.dice = dice;
         this.connectionId = dice.nextLong(Long.MAX_VALUE);
         this.routes = new Routes(cluster, this);
-        new Upkeep(routes, STANDING).expect(closeNs());
+        new Upkeep(routes, standing).expect(closeNs());
     }
 
     /** Sends the entries in one request. */

@@ -28,6 +28,17 @@ class ClientPolicyTest {
         assertThat(rush.forEachBid(HANDSHAKE, -2_500, END_MS)).isLessThan(0.1);
     }
 
+    /** Each has one connection, and its next handshakes may be with the others that have vanished. */
+    @Test
+    void sevenThatVanishCostColdCommandsNoTimelyBid() {
+        Rush rush = new Rush(1);
+        rush.sendFromColdCommands(300);
+        rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
+        rush.run(-3_600);
+
+        assertThat(rush.earliestMissMs()).isLessThan(1_000);
+    }
+
     /** Without standbys the longest wait is over 200 ms. */
     @Test
     void aValidatorThatStallsCostsItsBidsAboutTwoTicks() {

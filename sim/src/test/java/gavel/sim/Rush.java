@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -108,6 +109,7 @@ final class Rush implements SimulatedClient.Front {
     private final List<Asked> asked = new ArrayList<>();
     private final List<Long> taken = new ArrayList<>();
     private int fates;
+    private long coldAheadNs;
     private final Set<Machine> starved = new HashSet<>();
     private int proposed;
     private long packets;
@@ -146,7 +148,7 @@ final class Rush implements SimulatedClient.Front {
         sale = market.plainSale("rush", agenda.nowNs() + CONNECTING_NS, List.of(trader));
         witness.watch(sale);
         exchange.list(agenda.nowNs(), sale);
-        clients = Stream.generate(() -> new SimulatedClient(keys.cluster(), sale, machines, this, agenda, dice.fork()))
+        clients = Stream.generate(() -> client(SimulatedClient.STANDING))
                 .limit(CLIENTS)
                 .toList();
     }
@@ -154,6 +156,11 @@ final class Rush implements SimulatedClient.Front {
     /** Times are in ms from the close. */
     void at(long atMs, Runnable action) {
         agenda.at(timeNs(atMs), action);
+    }
+
+    /** From now on each bid has a client of its own, which opens one connection so long before. */
+    void sendFromColdCommands(long aheadMs) {
+        coldAheadNs = aheadMs * MS;
     }
 
     /** Bids from {@code fromMs} until 400 ms before the close, and runs until each bid has its fate. */
@@ -181,9 +188,14 @@ final class Rush implements SimulatedClient.Front {
                     revision.value());
             long dueNs = dice.nextLong(timeNs(fromMs), timeNs(-400));
             sent.add(new Sent(dueNs, Optional.empty()));
+            CompletableFuture<SimulatedClient> cold = new CompletableFuture<>();
+            if (coldAheadNs > 0) {
+                agenda.at(dueNs - coldAheadNs, () -> cold.complete(client(1)));
+            }
             agenda.at(dueNs, () -> {
                 witness.auctions().getFirst().sent(bid);
-                var _ = dice.pick(clients).send(entry).getFirst().thenAccept(fate -> {
+                SimulatedClient client = cold.isDone() ? cold.join() : dice.pick(clients);
+                var _ = client.send(entry).getFirst().thenAccept(fate -> {
                     fates++;
                     if (fate instanceof Fate.Acknowledged) {
                         sent.set(position, new Sent(dueNs, Optional.of(agenda.nowNs() - dueNs)));
@@ -215,11 +227,16 @@ final class Rush implements SimulatedClient.Front {
 
     /** How long before the close the earliest bid was due that got no receipt, or 0 if there is none. */
     long earliestMissMs() {
+        return missedMs().stream().max(Long::compare).orElse(0L);
+    }
+
+    /** How long before the close each was due that got no receipt. */
+    List<Long> missedMs() {
         return sent.stream()
                 .filter(bid -> bid.waitNs().isEmpty())
-                .mapToLong(bid -> (timeNs(0) - bid.dueNs()) / MS)
-                .max()
-                .orElse(0);
+                .map(bid -> (timeNs(0) - bid.dueNs()) / MS)
+                .sorted()
+                .toList();
     }
 
     /** Runs on until every bid has its fate, since slow validators' receipts come long after the close. */
@@ -419,6 +436,10 @@ final class Rush implements SimulatedClient.Front {
     public boolean isValid(CertifiedHeader certificate) {
         return verdicts.computeIfAbsent(
                 certificate, _ -> certificate.check(new Checks(keys.cluster())).getAsBoolean());
+    }
+
+    private SimulatedClient client(int standing) {
+        return new SimulatedClient(keys.cluster(), sale, machines, this, agenda, dice.fork(), standing);
     }
 
     private Stream<Sent> due(long fromMs, long toMs) {

@@ -7,7 +7,7 @@ import static gavel.sim.world.Agenda.MS;
 
 import gavel.sim.world.Machine;
 
-/** Prints the waits of 4,000 simulated bids for each day that is named: calm, stalls, loss, gone, starved or crowded. For comparing policies. */
+/** Prints the waits of 4,000 simulated bids for each day that is named: calm, stalls, loss, gone, cold, starved or crowded. For comparing policies. */
 final class RushWaits {
     private static final long FROM_MS = Long.getLong("from", -8_000);
 
@@ -21,6 +21,10 @@ final class RushWaits {
                 case "stalls" -> rush.stallOneEvery(400, FROM_MS);
                 case "loss" -> rush.at(FROM_MS, () -> rush.losePackets(0.005, 5 * MS));
                 case "gone" -> rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
+                case "cold" -> {
+                    rush.sendFromColdCommands(300);
+                    rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
+                }
                 case "starved" -> {
                     rush.at(FROM_MS, () -> rush.starve(rush.machines.subList(7, 9), Long.getLong("packetNs", 18_000)));
                     rush.at(-3_000, () -> rush.machines.subList(0, 7).forEach(Machine::pause));
@@ -43,6 +47,7 @@ final class RushWaits {
                     rush.entriesForEachBid(),
                     rush.packetsForEachBid(),
                     rush.missed());
+            System.out.println("missed, by when they were due: " + rush.missedMs());
             System.out.println(rush.table(FROM_MS));
         }
     }

@@ -50,7 +50,10 @@ final class Attempts {
 
     /** Whether a validator has the entries, and no connection is left to ask. */
     boolean mayBeWithLiarsAlone(Routes routes) {
-        return holders() > 0 && routes.best(asked(), Route::isLinked).isEmpty();
+        ValidatorSet asked = asked();
+        return holders() > 0
+                && routes.count(route -> !asked.has(route.validator) && route.isLinked() && !routes.isDeadDial(route))
+                        == 0;
     }
 
     /** So few may be liars or out of room, and an open connection would always be preferred to a new one. */

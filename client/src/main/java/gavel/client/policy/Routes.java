@@ -299,11 +299,19 @@ public final class Routes {
                 : expectedMs > STRAINED_MS && ageNs < Patience.MEMORY_NS;
     }
 
-    /** Whether none answers and none is being dialled, so that only a new one can help. */
+    /** Whether none answers and none is about to open, so that only a new one can help. */
     boolean hasOnlySilentConnections() {
         long nowNs = transport.monotonicNs();
-        int silent = count(route -> route.isOpen() && route.isSilent(nowNs));
+        int silent = count(route -> (route.isOpen() && route.isSilent(nowNs)) || isDeadDial(route));
         return !isLagging() && silent > 0 && silent == count(Route::isLinked);
+    }
+
+    /** Whether its handshake is overdue, while the client has tried so few validators that all of them may be gone. */
+    boolean isDeadDial(Route route) {
+        return route.isLinked()
+                && !route.isOpen()
+                && route.isSilent(transport.monotonicNs())
+                && count(Route::isLinked) <= expendable();
     }
 
     /** Notes a request, and returns how much longer than usual its answer may take. */
