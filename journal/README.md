@@ -179,5 +179,6 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Rounds](rounds.md) | the beat quickens only near the close, and the cut gives the last batch its receipts |
 | [The peak](the-peak.md) | clients ping less, and share work stops while rounds are slow |
 | [The real day](real-day.md) | every account runs a `Trader`, and what that costs a load host |
+| [The real day with seven silent](silent-validators.md) | why bids were missed and awards came late, and what was the rehearsal's own doing |
 | [Overload](overload.md) | a noisy account waits behind itself, and a full validator refuses before it checks |
 | [Hedging](hedging.md) | a ping tells a silent validator from a slow one |
