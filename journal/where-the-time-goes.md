@@ -238,3 +238,23 @@ The validators finish together, since each phase waits for a quorum, and the las
 
 Why do some traders wait for seconds with 7 silent, and why do misses gather at single load hosts? Only the first two of those six days were sampled, and the load hosts' logs were not kept.
 And what limits the three harder days, which this release has not played: four times the bids, large books with 7 silent, and lost packets? One machine has neither the cores for the first nor the tunnels for any.
+
+One run each at 6bd8f80c, and two of the real day, with AVX-512. The bare days had 14 load hosts, and all but the fourfold one a client for each account.
+
+| | real, 7 silent | fourfold | books of 11,000 rows, 7 silent | 0.5% lost, 5 ms of jitter |
+| --- | --- | --- | --- | --- |
+| timely bids missed; passed over | 24; 27, and 4; 16 | 32,513; 55 | 0; 0 | 0; 0 |
+| rush wait, ms | 1,402, and 21,266 | 3,670 | 580 | 444 |
+| the cut is logged, at 90% of the validators, ms | 461 | 446 | 247 | 213 |
+| its batches are checked | 739 | 2,464 | 258 | 311 |
+| a quorum has combined all shares | 2,932 | 6,547 | 613 | 725 |
+| the heads are open | 3,467 | 7,456 | 873 | 1,309 |
+| the result is served | 3,600 | 8,151 | 1,227 | 1,425 |
+| the last second: computing; kernel; stolen; idle | 1.85; 1.19; 0.15; 0.67 | 1.70; 1.33; 0.07; 0.67 | 0.70; 0.50; 0.08; 2.72 | 2.01; 0.92; 0.08; 0.64 |
+| until the shares are combined | 1.73; 0.77; 0.18; **1.16** | 2.35; **1.02**; 0.05; 0.48 | | 2.63; 0.69; 0.08; 0.44 |
+
+- **The rush wait of 21 s was my own mistake.** On a cluster's second day a load host needs 40 to 66 s to make its traders, and I had listed the day without waiting for that. 38 of 40 hosts said that their traders were not ready when bidding opened,
+  and the worst second was 90 s before the close. The seventh run was driven in the same way, so its 4 and 21 s probably have that cause too, but its logs are gone. From here on each day is listed only once every load host is ready.
+- **With 7 silent and AVX-512 the close waits.** The median survivor has over a core idle until the shares are combined, and its opening's workers use 0.74.
+- **The fourfold day is full from 10 s before the close.** After it the kernel still takes a core, although the tunnel needs only 0.3.
+- Every bid that a real day's report names as passed over was a cold command's.
