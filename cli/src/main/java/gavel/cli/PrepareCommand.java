@@ -103,8 +103,6 @@ final class PrepareCommand extends Action {
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         // Without the optimising compiler the Vector API stays unloaded, and a cache cannot hold its classes.
         command.add("-XX:TieredStopAtLevel=1");
-        // With the methods' profiles in it, each command would begin by compiling all that any of these had compiled.
-        command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining"));
         command.addAll(List.of("-XX:AOTCacheOutput=" + cache, "-cp", classPath, Training.class.getName()));
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
