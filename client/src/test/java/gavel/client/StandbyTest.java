@@ -49,6 +49,23 @@ class StandbyTest extends OnScriptedCluster {
     }
 
     @Test
+    void aLostDatagramLeavesItsConnectionFitForTheNextBidAndItsStandby() {
+        ManualTransport client = new ManualTransport(servers.cluster, 2, 1);
+        client.keeps = _ -> true;
+        var _ = client.send(entry(1));
+        client.runMs(15);
+        client.kept.getFirst().onLost();
+        client.runMs(15);
+
+        var _ = client.send(entry(2));
+        client.runMs(15);
+
+        assertThat(client.requests).hasSize(3);
+        assertThat(client.standbys).hasSize(2);
+        assertThat(client.dials).isEqualTo(2);
+    }
+
+    @Test
     void aBurstOnASlowLineGetsNeither() {
         ManualTransport client = keeping();
         var _ = client.sendTogether(Entries.concat(Collections.nCopies(256, entry(1))));

@@ -77,7 +77,13 @@ public final class HttpErrands implements Errands {
                         .losable(withinNs > 0),
                 outlook -> notice(outlook, listener),
                 reply -> read(reply, listener),
-                _ -> listener.onFailure(link.isOpen()));
+                failure -> {
+                    if (failure instanceof Link.Lost) {
+                        listener.onLost();
+                    } else {
+                        listener.onFailure(link.isOpen());
+                    }
+                });
     }
 
     @Override

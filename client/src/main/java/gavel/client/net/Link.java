@@ -44,6 +44,15 @@ public final class Link {
 
     private static final Call PING = Call.get(Frames.PING);
 
+    /** A request's failure, if it or its answer was lost as a datagram. The connection works. */
+    public static final class Lost extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Lost() {
+            super("a datagram was lost");
+        }
+    }
+
     /**
      * @param repeatable whether it moves to a new connection if this one turns out to be dead
      * @param lazy whether its reply may wait for another's, so that silence says nothing
@@ -327,8 +336,8 @@ public final class Link {
             if (request.isPing() && datagrams != null) {
                 datagrams.settle(head.id(), body).stream()
                         .map(this::finish)
-                        .forEach(lost -> links.loop()
-                                .execute(() -> lost.onFailure().accept(new IOException("a datagram was lost"))));
+                        .forEach(lost ->
+                                links.loop().execute(() -> lost.onFailure().accept(new Lost())));
             }
             writeSoon();
             request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));

@@ -73,6 +73,13 @@ final class Attempt implements Errands.Listener {
         delivery.fail(this, mayHaveArrived);
     }
 
+    @Override
+    public void onLost() {
+        end();
+        delivery.trail.note("lost", route.validator);
+        delivery.onLost(this);
+    }
+
     /** Takes these parcels for late, and returns true, if the proof holds for them. */
     boolean exclude(Exclusion proof, List<Parcel> late) {
         Errands errands = delivery.errands;

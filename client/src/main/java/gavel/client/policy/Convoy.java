@@ -68,6 +68,11 @@ final class Convoy implements Errands.Listener {
         parts.forEach(part -> part.listener().onFailure(mayHaveArrived));
     }
 
+    @Override
+    public void onLost() {
+        parts.forEach(part -> part.listener().onLost());
+    }
+
     /** Returns false if the proof is forged. */
     private boolean exclude(Exclusion proof, Answers answers) {
         List<Parcel> all =

@@ -298,6 +298,13 @@ public final class Delivery {
         moveOn(attempt);
     }
 
+    /** A busy client on a lossy line would soon have found all its connections failed, and would dial for its next bids. */
+    void onLost(Attempt attempt) {
+        parcels.mayHaveBeenTaken();
+        attempt.route.blame(Grade.SLOW, transport.monotonicNs());
+        moveOn(attempt);
+    }
+
     void onStandbyGone(boolean mayHaveBeenTaken) {
         if (mayHaveBeenTaken) {
             parcels.mayHaveBeenTaken();

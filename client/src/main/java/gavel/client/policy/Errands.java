@@ -27,6 +27,11 @@ public interface Errands {
 
         /** There is no answer. {@code mayHaveArrived} is false if the connection never opened, or the validator answered with an error */
         void onFailure(boolean mayHaveArrived);
+
+        /** The same where the connection works, and the request or its answer was lost as a datagram. */
+        default void onLost() {
+            onFailure(true);
+        }
     }
 
     Digest auction();

@@ -8,6 +8,7 @@ import gavel.client.net.DatagramKey;
 import gavel.client.net.Dialer;
 import gavel.client.net.Frames;
 import gavel.client.net.Identity;
+import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
 import gavel.core.host.Peer;
@@ -82,7 +83,7 @@ class DatagramsTest implements SocketWatcher {
     void aLostRequestFailsUnaskedAndLaterOnesGoOnTheStreamUntilDatagramsPassAgain() throws Exception {
         passes = false;
 
-        assertThat(ask().handle((_, failure) -> failure).join()).isInstanceOf(IOException.class);
+        assertThat(ask().handle((_, failure) -> failure).join()).isInstanceOf(Link.Lost.class);
         assertThat(asked).isEmpty();
 
         CompletableFuture<Reply> next = ask();
