@@ -77,7 +77,7 @@ These ran on 393d85c4, two at a time on 32 cores at a load of about 100 to 160. 
 Thirteen earlier days ran on earlier commits, most of them on four shared cores. All but three had under 1,000 counted bids, and none broke a promise about bids, winners or money. These did fail:
 
 - **Seed 6 missed the 30 s three times,** with 32.4, 32.8 and 34.3 s. The checker counts from the command that starts the validators. The starved JVMs took about 20 s or more to listen, and each result came about 8 s after a quorum was voting. The limit was not changed. The pass above is its fourth try, and is close.
-- **Seed 5's first result came "too early".** The schedule expected the quorum only when the paused machines woke, and the spare had brought it back. The schedule was wrong, and now counts the 30 s from the close, which is stricter. No second reader has checked that.
+- **Seed 5's first result came "too early".** The schedule expected the quorum only when the paused machines woke, and the spare had brought it back. The schedule was wrong, and now counts the 30 s from the close, which is stricter.
 - **One try of seed 7 gave no record.** At idle priority `replace --gone` started so late that the old machine had woken, and rightly refused.
 
 No recorded day has liars, two spares, several shards, a placement, or a spare at the old machine's address. A rehearsal's split drops messages by validator, so it cannot part an old machine from its spare.
@@ -97,3 +97,18 @@ This was by reading, with no new tests. It found no wrong answer and no leak.
 | placements | An order has a block to itself, so a leader cannot slip one past the voters' consent behind another command |
 
 The rule for one pool of room was reverted before it could be read.
+
+## Why seed 6 is slow
+
+It kills all eight processes 0.3 s before the close, and starts them 4 s later. The 30 s count from that command, so they include every JVM's start, on one machine.
+A validator of the tarball with an almost empty store takes 6.7 to 7.3 core-seconds before it listens, in two starts, and it has no cache of classes as commands do. Eight then need about 56, beside 72 traders that retry.
+
+| cores | load | until they listen | then until a result | in all |
+| --- | --- | --- | --- | --- |
+| 4, beside a build, on 6bd8f80c | 177 | 26 s | 19 s | **45.5 s, a breach** |
+| 32 at low priority, on 101b31be | 130 | 15.5 s | 9.5 s | 25.0 s |
+
+The first was starved, and had only 239 receipts. The other promises held in both.
+So the three earlier failures measured the machine: the promise counts from when validators reach each other, which came under 20 s before each result. The check keeps the stricter count.
+
+On 101b31be seed 5 passed too, with 4,781 receipts and its result 4.4 s after the close, and [its schedule has had its second reading](changed-tests.md#a-fourth-reader). Seed 3 on four cores had no breach, but only 194 receipts.
