@@ -49,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -166,7 +167,8 @@ final class PracticeClose {
                         OpenedHeads.of(IntStream.range(id.start(), id.end())
                                 .mapToObj(place -> heads.get(Link.position(lane, place)))
                                 .filter(Objects::nonNull)
-                                .toList())));
+                                // The compiled code expects one kind of list, and a real close has this.
+                                .collect(Collectors.toCollection(ArrayList::new)))));
                 links.takeTurn(false);
             }
         }

@@ -150,25 +150,28 @@ final class Copies {
         return order(row(slot)) < order(row(other));
     }
 
-    /** Puts a range of slots in rank order. */
+    /** Puts a range of slots in rank order, which they nearly have. The JDK's sort takes new paths for a large lot, and would be compiled again at the close. */
     void sort(int[] some, int from, int to) {
-        long[] ranked = new long[to - from];
+        int[] orders = new int[to - from];
         int[] serials = new int[to - from];
         for (int done = from; done < to; done += Page.ROWS) {
             int end = Math.min(to, done + Page.ROWS);
             table.prefetch(some, done, end);
             for (int at = done; at < end; at++) {
                 serials[at - from] = table.batch(row(some[at]));
-                ranked[at - from] = (long) table.index(row(some[at])) << Integer.SIZE | some[at];
+                orders[at - from] = table.index(row(some[at]));
             }
         }
         // In a loop of its own, so that the waits for memory overlap.
-        for (int at = 0; at < ranked.length; at++) {
-            ranked[at] += (long) before[serials[at]] << Integer.SIZE;
+        int[] places = new int[orders.length];
+        for (int at = 0; at < orders.length; at++) {
+            orders[at] += before[serials[at]];
+            places[at] = at;
         }
-        Arrays.sort(ranked);
-        for (int at = from; at < to; at++) {
-            some[at] = (int) ranked[at - from];
+        IntSort.sort(places, 0, places.length, (one, other) -> orders[one] < orders[other]);
+        int[] unsorted = Arrays.copyOfRange(some, from, to);
+        for (int at = 0; at < places.length; at++) {
+            some[from + at] = unsorted[places[at]];
         }
     }
 
