@@ -109,6 +109,15 @@ public final class ClientRequest {
         return new Seat(this, index);
     }
 
+    /** If it has receipts and lacks only so many answers, it replies now, with those pending. Says whether it has replied. */
+    boolean replyWithout(int seats) {
+        if (hasEntries && unanswered > 0 && unanswered <= seats && !certificates.isEmpty()) {
+            unanswered = 0;
+            reply.accept(new Answers(List.copyOf(certificates), List.copyOf(answers)));
+        }
+        return unanswered <= 0;
+    }
+
     private int position(CertifiedHeader certificate) {
         for (int i = certificates.size() - 1; i >= 0; i--) {
             if (certificates.get(i).header().equals(certificate.header())) {

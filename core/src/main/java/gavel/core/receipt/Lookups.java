@@ -9,7 +9,9 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -32,6 +34,8 @@ public final class Lookups {
     /** This room can be filled all through the bidding, when memory is shortest. */
     private static final int HELD_FOR_THE_BOOK = 1 << 16;
 
+    private static final int LOOKS_BESIDE_RECEIPTS = Timer.REFUSAL_BESIDE_RECEIPTS.inStepsOf(Timer.LOOKUP_LOOK);
+
     private record Question(Digest slot, ClientRequest.Seat seat, long dueNs, Consumer<ClientRequest.Seat> ifAbsent) {}
 
     private final Self self;
@@ -43,6 +47,11 @@ public final class Lookups {
     private final WaitingRoom forTheCut = new WaitingRoom();
     private final WaitingRoom forTheBook = new WaitingRoom();
     private final Queue<Question> held = new PriorityQueue<>((a, b) -> Long.signum(a.dueNs() - b.dueNs()));
+
+    /** How many of each request's entries are held. */
+    private final Map<ClientRequest, Integer> lateEntries = new LinkedHashMap<>();
+
+    private int looksSinceTheCut;
     private boolean looking;
 
     public Lookups(
@@ -106,22 +115,26 @@ public final class Lookups {
         long leftNs = receipts.hasEnded()
                 ? receipts.leftNs(seat.request(), self.host().monotonicNs())
                 : Timer.CUT_WAIT.ns();
-        ask(slot, seat, Duration.ofNanos(Math.max(1, leftNs)), absent -> absent.refuse(Reason.CLOSED));
+        if (ask(slot, seat, Duration.ofNanos(Math.max(1, leftNs)), absent -> absent.refuse(Reason.CLOSED))) {
+            lateEntries.merge(seat.request(), 1, Integer::sum);
+        }
     }
 
-    private void ask(Digest slot, ClientRequest.Seat seat, Duration wait, Consumer<ClientRequest.Seat> ifAbsent) {
+    /** Says whether the question is held. */
+    private boolean ask(Digest slot, ClientRequest.Seat seat, Duration wait, Consumer<ClientRequest.Seat> ifAbsent) {
         Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
         // The index has this process's own batch from its receipt on, and the certificate may come later.
         boolean found = index.get().locate(slot).flatMap(this::certified).isPresent();
         if (!wait.isPositive() || found || firm.complete()) {
             answer(question, wait.isPositive());
-            return;
+            return false;
         }
         held.add(question);
         if (!looking) {
             looking = true;
             self.repeat(Timer.LOOKUP_LOOK.duration(), this::look);
         }
+        return true;
     }
 
     private boolean look() {
@@ -131,6 +144,13 @@ public final class Lookups {
             answer(held.remove(), complete);
         }
         looking = !held.isEmpty();
+        if (!looking) {
+            lateEntries.clear();
+        } else if (replica.isCut() && ++looksSinceTheCut > LOOKS_BESIDE_RECEIPTS) {
+            // After an overload the cut's batches take seconds to check, and a request's receipts must not wait for
+            // that.
+            lateEntries.entrySet().removeIf(late -> late.getKey().replyWithout(late.getValue()));
+        }
         return looking;
     }
 

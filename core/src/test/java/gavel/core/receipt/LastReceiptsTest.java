@@ -5,6 +5,7 @@ import static gavel.core.bidding.Batches.AUCTION;
 import static gavel.core.bidding.Batches.CLOSE_MS;
 import static gavel.core.bidding.Batches.LANE;
 import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.all;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.bids;
 import static gavel.core.bidding.Batches.first;
@@ -125,6 +126,25 @@ class LastReceiptsTest {
         bench.serve(3, one);
         bench.ack(one, 8, 2, 3, 4);
         reply.assertReceipt(bid, 8);
+    }
+
+    @Test
+    void aReceiptDoesNotWaitWhileALateEntryInItsRequestNeedsTheWholeCut() {
+        Batch two = after(one, bid(1));
+        bench.propose(one);
+        bench.certify(one, 8);
+        bench.runUntil(CLOSE_MS + 100);
+        Reply mixed = bench.submit(all(bid, bid(2)));
+        Reply late = bench.submit(bid(3));
+        bench.logCut(tip(two, 8));
+        bench.ack(one, 8, 2, 3, 4);
+        bench.run(200);
+        assertThat(mixed.words()).containsExactly("receipt", "pending");
+        assertThat(late.words()).isEmpty();
+
+        bench.serve(3, two);
+        assertThat(late.words()).containsExactly("closed");
+        assertThat(mixed.answers).hasSize(1);
     }
 
     @Test
