@@ -31,10 +31,11 @@ public record Content(long cents, int megawatts) {
     public static Content decode(Digest plaintext) {
         long cents = plaintext.w0();
         long megawatts = plaintext.w1();
-        // Noise always leaves by the first branch. One that the warm-up had never taken would have the close's code
-        // compiled again.
-        boolean sound =
-                (megawatts >>> (Integer.SIZE - 1) | plaintext.w2() | plaintext.w3()) == 0 && Money.inRange(cents);
+        boolean sound = Money.inRange(cents)
+                && megawatts >= 0
+                && megawatts <= Integer.MAX_VALUE
+                && plaintext.w2() == 0
+                && plaintext.w3() == 0;
         return sound ? new Content(cents, (int) megawatts) : NONE;
     }
 
