@@ -71,8 +71,9 @@ import java.util.stream.*;
  * <pre>java -Xmx16g --add-modules=jdk.incubator.vector -cp 'target/gavel/lib/*' benchmarks/CloseSpeed.java</pre>
  *
  * <p>Properties: {@code scale}, {@code seed}, {@code links}, {@code seconds} (of the day's end, to run only those), {@code gone}
- * (validators that stop 3 s before the close), {@code slow} (those that get a third of their speed), {@code receipt} (the ms
- * that one takes) and {@code spare} (the part of a core that the last seconds leave for shares). With {@code -XX:UseAVX=2} it has the slower vectors.
+ * (validators that stop 3 s before the close), {@code slow} (those that get a third of their speed), {@code slowness} (a factor for
+ * all machines' times), {@code receipt} (the ms that one takes) and {@code spare} (the part of a core that the last seconds
+ * leave for shares). With {@code -XX:UseAVX=2} it has the slower vectors.
  */
 public class CloseSpeed {
     static final long MS = 1_000_000;

@@ -92,21 +92,27 @@ final class Revealing {
         }
     }
 
-    /**
-     * The ranking is one long job, so it starts early. But the hold may wait for a validator that has one core or has lagged
-     * in the rush, and the result needs only a majority's rows.
-     */
+    /** The ranking is one long job, so it starts early unless the others are likely to wait for this validator. */
     private boolean givesWay() {
         return register != null
-                && (self.host().workers() == 1 || self.strain().hasLaggedWithin(Timer.LAG_AT_A_CLOSE.duration()))
+                && (self.host().workers() == 1 || lags())
                 && auction.closeEntry().isPresent()
                 && freeWorkers() == 0;
     }
 
-    /** Niceness is not enough: the kernel gathers nice threads on one core, and leaves them all of it. */
+    /**
+     * The opening may need every validator, and the result needs only a majority's rows. Niceness is not enough: the kernel
+     * gathers nice threads on one core, and leaves them all of it.
+     */
     private int freeWorkers() {
-        boolean isHeld = auction.held(self.shard()) || auction.unlock().isPresent();
-        return isHeld ? self.host().workers() : self.host().spareWorkers();
+        boolean isAwaited = lags()
+                ? opened.get().isEmpty()
+                : !auction.held(self.shard()) && auction.unlock().isEmpty();
+        return isAwaited ? self.host().spareWorkers() : self.host().workers();
+    }
+
+    private boolean lags() {
+        return self.strain().hasLaggedWithin(Timer.LAG_AT_A_CLOSE.duration());
     }
 
     private int firmEntries() {

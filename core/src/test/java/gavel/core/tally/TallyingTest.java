@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
 import gavel.core.host.Archived;
+import gavel.core.host.CloseTimes;
 import gavel.core.host.Peer;
 import gavel.core.message.ResultMessage;
 import gavel.core.message.SlotsMessage;
@@ -136,6 +137,23 @@ class TallyingTest {
         day.hold(0);
         day.runMs(500);
         assertThat(day.at(2, 0).tallying.finished()).isTrue();
+    }
+
+    @Test
+    void aFullMachineThatHasLaggedLeavesItsRowsUntilItHasTheAmounts() {
+        Tallies day = new Tallies(1);
+        Tallies.Member slow = day.at(1, 0);
+        slow.host.coresFull = true;
+        slow.opened = false;
+        IntStream.rangeClosed(2, 4).forEach(slow.self.strain()::onLagging);
+        day.hold(0);
+        day.runMs(500);
+        assertThat(slow.self.closeTimes().latest().orElseThrow().steps())
+                .containsKey(CloseTimes.Step.RESULT)
+                .doesNotContainKey(CloseTimes.Step.ROWS);
+        slow.opened = true;
+        day.runMs(500);
+        assertThat(slow.tallying.finished()).isTrue();
     }
 
     @Test
