@@ -258,3 +258,8 @@ One run each at 6bd8f80c, and two of the real day, with AVX-512. The bare days h
 - **With 7 silent and AVX-512 the close waits.** The median survivor has over a core idle until the shares are combined, and its opening's workers use 0.74.
 - **The fourfold day is full from 10 s before the close.** After it the kernel still takes a core, although the tunnel needs only 0.3.
 - Every bid that a real day's report names as passed over was a cold command's.
+
+## The ninth question
+
+Waits now leave a silent validator, the port takes the oldest entries first, and rows give way to shares. What is left of the real day's misses and waits, with every slow bid traced?
+And is the fourfold day's kernel time the first touch of a growing heap, so that a second such day on the same processes is quicker?
