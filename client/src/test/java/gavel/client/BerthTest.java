@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ManualTransport.Request;
 import gavel.protocol.bid.Entries;
+import gavel.wire.Digest;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,5 +44,23 @@ class BerthTest extends OnScriptedCluster {
 
         assertThat(client.requests).hasSize(16).extracting(Request::validator).doesNotContain(gone);
         assertThat(client.requests.stream().map(Request::validator).distinct()).hasSizeGreaterThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aNewClientsBurstSpreadsOverValidators(long seed) {
+        ManualTransport client = new ManualTransport(servers.cluster, 0, seed);
+        client.script = request ->
+                servers.receipts(Digest.ZERO, request.validator(), request.entries(), ScriptedCluster.QUORUM);
+        Entries request = Entries.concat(Collections.nCopies(250, entry(1)));
+
+        List<CompletableFuture<Fate>> fates = Stream.generate(() -> client.sendTogether(request))
+                .limit(36)
+                .flatMap(List::stream)
+                .toList();
+        client.runMs(1_000);
+
+        assertThat(fates).allMatch(fate -> fate.getNow(new Fate.Unknown()) instanceof Fate.Acknowledged);
+        assertThat(client.requests.stream().map(Request::validator).distinct()).hasSizeGreaterThanOrEqualTo(6);
     }
 }

@@ -320,11 +320,10 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
-    void aBurstSpreadsOverValidatorsInFewRequests() {
+    void aBurstGoesInFewRequests() {
         servers.script = this::acknowledge;
         assertThat(send(bids(9000), LATER)).hasSize(9000).hasOnlyElementsOfType(Fate.Acknowledged.class);
         assertThat(servers.heard.stream().map(Asked::entries).distinct()).hasSize(36);
-        assertThat(servers.validatorsAsked()).hasSizeGreaterThanOrEqualTo(6);
     }
 
     @Test
