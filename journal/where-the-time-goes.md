@@ -263,3 +263,23 @@ One run each at 6bd8f80c, and two of the real day, with AVX-512. The bare days h
 
 Waits now leave a silent validator, the port takes the oldest entries first, and rows give way to shares. What is left of the real day's misses and waits, with every slow bid traced?
 And is the fourfold day's kernel time the first touch of a growing heap, so that a second such day on the same processes is quicker?
+
+One run each at 04dc35e3, on machines with **only AVX2**. The real days had 48 load hosts, of which 8 ran only the 50 accounts that start real processes. That is an easier set-up than the 40 before, so the product cannot claim the whole difference.
+Tracing was on at the load hosts, and the validators logged their compilations.
+
+| | real, calm | real, 7 silent | fourfold, first day | fourfold, second day |
+| --- | --- | --- | --- | --- |
+| timely bids missed; passed over | 112; 0 | 2; 7 | 452,785; 7 | 337,723; 0 |
+| rush wait, ms | 1,159 | 1,417 | 4,366 | 3,443 |
+| the cut is logged, at 90% of the validators, ms | 328 | 647 | 394 | 336 |
+| its batches are checked | 760 | 1,557 | 1,870 | 1,119 |
+| a quorum has combined all shares | 2,471 | 4,803 | 11,664 | 10,361 |
+| the heads are open | 3,207 | 6,240 | 13,935 | 12,326 |
+| the result is served | 3,456 | 6,649 | 14,965 | 13,456 |
+| the last second: computing; kernel; stolen; idle | 2.05; 1.21; 0.13; 0.59 | 2.02; 1.21; 0.22; 0.55 | 2.00; 1.19; 0.08; 0.55 | 2.42; 0.85; 0.10; 0.53 |
+| until the shares are combined | 2.62; 0.80; 0.20; 0.34 | 2.50; 0.90; 0.18; 0.44 | 2.93; 0.63; 0.05; 0.38 | 3.06; 0.45; 0.05; 0.39 |
+
+- **The long waits for awards are gone.** With 7 silent the last came 1.3 s after the result.
+- **Every miss of the calm day was due within 400 ms of the close,** when receipts take longer than that on these cores.
+- **A growing heap does cost the first large day** about 0.35 core of kernel time and 0.15 of collection. The second day still missed 338,000, so that is not what stands between these cores and the fourfold day.
+  They are full from 10 s before the close, and then have 25 core-seconds of shares left.
