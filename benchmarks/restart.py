@@ -9,6 +9,7 @@ them on a copy, with four cores each, and prints the seconds from their launch. 
 With SPARE=1 they start one short of a quorum. A warm spare with one core then takes the last validator's place, and the seconds run from then.
 """
 import collections
+import contextlib
 import datetime
 import json
 import os
@@ -58,8 +59,9 @@ def play():
 def cpu_by_thread(pid):
     seconds = collections.Counter()
     for task in Path(f"/proc/{pid}/task").iterdir():
-        name = re.sub(r"[-#]?\d+$", "", (task / "comm").read_text().strip())
-        seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            name = re.sub(r"[-#]?\d+$", "", (task / "comm").read_text().strip())
+            seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
     return seconds
 
 

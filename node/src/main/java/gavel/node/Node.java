@@ -278,10 +278,13 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Starts a process of a new cluster that keeps nothing. */
-    public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
+    /** Starts a process that keeps nothing: one of a new cluster, unless it has a leave to take another over. */
+    public static Node inMemory(Seat seat, Optional<Leave> leave, UnaryOperator<Host> wrap) throws IOException {
         Database database = Database.inMemory();
-        markIfNew(database, seat.site().self(), Validator::genesis);
+        markIfNew(
+                database,
+                seat.site().self(),
+                store -> leave.ifPresentOrElse(it -> Recovery.takeOver(store, it), () -> Validator.genesis(store)));
         return new Node(seat, database, Optional.empty(), wrap, (_, _) -> true, _ -> true);
     }
 

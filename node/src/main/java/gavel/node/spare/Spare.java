@@ -110,6 +110,11 @@ public final class Spare implements Warming, AutoCloseable {
     }
 
     @Override
+    public boolean isSpare() {
+        return true;
+    }
+
+    @Override
     public boolean closesWithin(Duration soon) {
         return follower.nextCloseNs() < ProcessHost.systemWallNs() + soon.toNanos();
     }

@@ -2,6 +2,8 @@ package gavel.node.warm;
 
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.recovery.Leave;
+import gavel.core.recovery.Takeover;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.dkg.Outcome.Done;
 import gavel.crypto.sign.SigningKey;
@@ -10,6 +12,7 @@ import gavel.node.Seat;
 import gavel.node.keys.Certificates;
 import gavel.node.net.Site;
 import gavel.node.net.TlsIdentity;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import java.io.IOException;
@@ -38,15 +41,18 @@ final class PracticeCluster implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final SigningKey exchange = SigningKey.generate(random);
     private final List<Node> nodes = new ArrayList<>();
+    private final BiFunction<Seat, Host, Host> wrap;
     private final Cluster cluster;
+    private final List<SigningKey> identities =
+            Stream.generate(() -> SigningKey.generate(random)).limit(VALIDATORS).toList();
+    private final List<TlsIdentity> tls = Stream.generate(() -> Certificates.generate(List.of(LOOPBACK), random))
+            .limit(VALIDATORS)
+            .toList();
+    private final List<Done> keys;
+    private Leave nextLeave = new Leave(Takeover.GONE, Address.LISTED, 0);
 
     private PracticeCluster(BiFunction<Seat, Host, Host> wrap) throws IOException {
-        List<SigningKey> identities = Stream.generate(() -> SigningKey.generate(random))
-                .limit(VALIDATORS)
-                .toList();
-        List<TlsIdentity> tls = Stream.generate(() -> Certificates.generate(List.of(LOOPBACK), random))
-                .limit(VALIDATORS)
-                .toList();
+        this.wrap = wrap;
         List<ServerSocket> ports = new ArrayList<>();
         try {
             List<Roster.Member> members = new ArrayList<>();
@@ -59,16 +65,13 @@ final class PracticeCluster implements AutoCloseable {
                         List.of(endpoint)));
             }
             Roster roster = new Roster("practice", 1, QUORUM, 1, exchange.verifyingKey(), members);
-            List<Done> keys = Ceremony.runInMemory(roster.id(), QUORUM, identities, random);
+            keys = Ceremony.runInMemory(roster.id(), QUORUM, identities, random);
             cluster = new Cluster(roster, keys.getFirst().key());
             for (int i = 0; i < VALIDATORS; i++) {
-                Site site = new Site(
-                        roster, new Peer(i + 1, 0), tls.get(i), cluster.id(), Optional.empty(), new NOPLoggerFactory());
-                Seat seat =
-                        new Seat(cluster, site, identities.get(i), keys.get(i).share(), _ -> false);
+                Seat seat = seat(i, Address.LISTED);
                 ports.removeFirst().close();
                 ports.removeFirst().close();
-                nodes.add(Node.inMemory(seat, host -> wrap.apply(seat, host)));
+                nodes.add(Node.inMemory(seat, Optional.empty(), host -> wrap.apply(seat, host)));
             }
         } catch (IOException | RuntimeException e) {
             close();
@@ -105,9 +108,34 @@ final class PracticeCluster implements AutoCloseable {
         return exchange;
     }
 
+    /** Stops the last validator, and has a process with an empty store take it over on other ports. */
+    void replaceTheLast() throws IOException {
+        nodes.removeLast().close();
+        List<ServerSocket> ports = new ArrayList<>();
+        Address address = Address.of(new Roster.Endpoint(LOOPBACK, hold(ports), hold(ports)));
+        Seat seat = seat(VALIDATORS - 1, address);
+        for (ServerSocket port : ports) {
+            port.close();
+        }
+        nodes.add(Node.inMemory(seat, Optional.of(nextLeave), host -> wrap.apply(seat, host)));
+        nextLeave = new Leave(Takeover.GONE, address, nextLeave.count() + 1);
+    }
+
     @Override
     public void close() {
         nodes.forEach(Node::close);
+    }
+
+    private Seat seat(int index, Address address) {
+        Site site = new Site(
+                        cluster.roster(),
+                        new Peer(index + 1, 0),
+                        tls.get(index),
+                        cluster.id(),
+                        Optional.empty(),
+                        new NOPLoggerFactory())
+                .at(address);
+        return new Seat(cluster, site, identities.get(index), keys.get(index).share(), _ -> false);
     }
 
     /** Finds a free port, and keeps it from others until its validator starts. */

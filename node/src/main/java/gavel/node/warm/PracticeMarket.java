@@ -141,7 +141,7 @@ final class PracticeMarket implements AutoCloseable {
 
     /** Sends nothing more to the last validator. */
     void doWithoutTheLast() {
-        validators--;
+        validators = cluster.size() - 1;
     }
 
     /** Bids for as long as {@code more} holds, in an auction that never gets to its close. */

@@ -43,6 +43,11 @@ public final class WarmUp implements AutoCloseable {
 
     private static final int MOST_REQUESTS = 30_000;
 
+    private static final int TAKEOVERS = 4;
+
+    /** One core has the unfinished auction by then. The settled ones take far longer, and no close waits for them. */
+    private static final Duration TAKEOVER = Duration.ofSeconds(4);
+
     /** A machine that has served the fewest requests sooner than this goes on towards the most. */
     private static final Duration SPARE = Duration.ofSeconds(55);
 
@@ -172,9 +177,28 @@ public final class WarmUp implements AutoCloseable {
                 }
                 market.holdFull("further-" + round, round % 2 == 0 ? MarketRules.DEFAULT : BOOKS);
             }
+            if (monitor.isSpare()) {
+                practiseTakeovers(cluster, market);
+            }
             PracticeClose.repeat(cluster.cluster(), cluster.exchange(), this::giveWay);
             return market.acknowledged();
         }
+    }
+
+    /** Each new process fetches the unfinished auction. That throws compiled code away, which the last auction brings back. */
+    private void practiseTakeovers(PracticeCluster cluster, PracticeMarket market)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        market.doWithoutTheLast();
+        for (int round = 0; round < TAKEOVERS; round++) {
+            cluster.replaceTheLast();
+            for (long polls = TAKEOVER.dividedBy(POLL);
+                    polls > 0 && !cluster.nodes().getLast().health().ready();
+                    polls--) {
+                giveWay();
+                Thread.sleep(POLL);
+            }
+        }
+        market.holdFull("taken-over", MarketRules.DEFAULT);
     }
 
     private static boolean wantsMore(PracticeMarket market, long startNs) {

@@ -10,5 +10,10 @@ public interface Warming {
     /** Whether an unsettled auction closes this soon, or has closed. */
     boolean closesWithin(Duration soon);
 
+    /** Whether its first work will be to fetch an auction that it has had no part in. */
+    default boolean isSpare() {
+        return false;
+    }
+
     void warmth(Warmth reached);
 }

@@ -75,6 +75,23 @@ class WarmUpTest {
     }
 
     @Test
+    void eachProcessThatTakesTheLastOneOverFetchesItsBids() throws Exception {
+        try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {})) {
+            market.enrol();
+            market.tradeWhile(() -> market.acknowledged() < 20);
+
+            for (int round = 0; round < 2; round++) {
+                cluster.replaceTheLast();
+                while (!cluster.nodes().getLast().health().ready()) {
+                    Thread.sleep(20);
+                }
+                assertThat(cluster.nodes().getLast().health().logHeight()).isGreaterThanOrEqualTo(3);
+            }
+        }
+    }
+
+    @Test
     void tradingGoesOnUntilItsWorkIsDone() throws Exception {
         try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {})) {
