@@ -60,12 +60,6 @@ public final class WarmUp implements AutoCloseable {
      */
     private static final int NICENESS = 12;
 
-    /**
-     * What is still to be compiled afterwards can wait for an idle moment. At 12 it took an eighth of one core through the close.
-     * It is not the highest there is, since code that has been thrown away runs slowly until it is compiled again.
-     */
-    private static final int COMPILERS_NICENESS = 17;
-
     private static final MarketRules BOOKS = new MarketRules(Ties.EQUAL, Collateral.LIMIT);
 
     private final Warming monitor;
@@ -101,7 +95,9 @@ public final class WarmUp implements AutoCloseable {
                 LOG.info("the warm-up is put off, because an auction is near its close");
                 Thread.sleep(PUT_OFF);
             }
-            Niceness.setFor("C2 Compiler", COMPILERS_NICENESS);
+            // What is still to be compiled can wait for an idle moment. On one core it took an eighth, also at the
+            // close.
+            Niceness.setFor("C2 Compiler", NICENESS);
             monitor.warmth(Warmth.WARM);
         } catch (InterruptedException _) {
             // The process is stopping.
