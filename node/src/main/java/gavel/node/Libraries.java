@@ -1,7 +1,6 @@
 package gavel.node;
 
 import gavel.core.message.Message;
-import gavel.node.keys.Certificates;
 import gavel.node.store.RocksSetup;
 import gavel.protocol.log.Block;
 import gavel.wire.Wire;
@@ -21,7 +20,6 @@ final class Libraries {
                                     var _ = Epoll.isAvailable();
                                     var _ = OpenSsl.isAvailable();
                                 },
-                                () -> Certificates.loadLibrary(),
                                 () -> {
                                     RocksSetup.loadLibrary();
                                     Wire.prepare(Block.class);

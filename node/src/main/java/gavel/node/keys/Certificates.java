@@ -42,11 +42,6 @@ public final class Certificates {
 
     private Certificates() {}
 
-    /** Loads the library. Its jars are signed, and the first class from each waits for that to be checked. */
-    public static void loadLibrary() {
-        var _ = List.of(Certificate.class, X509CertificateHolder.class);
-    }
-
     public static TlsIdentity generate(List<String> hosts, SecureRandom random) {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
