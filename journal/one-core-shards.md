@@ -85,7 +85,8 @@ I did not go to 19, because a method that is thrown away can wait in the interpr
 | without | 975 | 913 | 3,673; 4,514; 4,865 | 5.17 |
 | with | 914 | 912 | 3,510; 4,537; 4,845 | 5.30 |
 
-I had expected half a second from them. One run each cannot tell whether that is noise. The hold came 160 ms sooner and the rows took it back, which pays only where other shards wait for that hold. They stay on the strength of the counts.
+I had expected half a second from them. One run each cannot tell whether that is noise. The hold came 160 ms sooner and the rows took it back, which pays only where other shards wait for that hold. [Three takeovers on one core](spares.md#practising-the-takeover) showed no gain from the niceness either, so it is 12 again.
+They showed none from the rows' wait, which has since become part of the rule that a lagging validator's rows give way to its shares. Asking again stays on the strength of its counts, and has no timing of its own.
 
 ## A late fourteenth
 

@@ -44,3 +44,28 @@ The target of 10 s is missed, and so is that of normal waits 5 s after a start. 
 
 I had expected the reading and filing to be nearly all of a restart. They are 13.7 s of the 30. The start takes 6.4 s until the close entry, and the cold opening 9.9 s.
 The two compilers take 15 s of the cores on the way. So even a checkpoint that cost nothing would leave about 16 s.
+
+## The compilers, and an ahead-of-time cache
+
+On the standard day the two compilers take about half of a restart's processor time. `benchmarks/restart.py` ran five validators with four AVX-512 cores each, on a level day of 1.5 million bids.
+The variants ran in this order, three times. The figures are seconds from the launch until the last validator listened, and until it had the result.
+
+| variant | first | second | third |
+| --- | --- | --- | --- |
+| as it is | 3.7; 12.7 | 3.5; 9.7 | 2.8; 8.4 |
+| an ahead-of-time cache of classes | 2.7; 10.0 | 2.2; 7.8 | 2.1; 7.9 |
+| the same with method profiles | 2.6; 9.4 | 1.9; 7.3 | 2.3; 7.7 |
+| the usual compile thresholds for the core | 3.8; 10.5 | 2.9; 8.3 | 2.9; 8.5 |
+| `Tier3DelayOn=5` | 3.6; 10.8 | 2.9; 8.8 | 3.0; 8.6 |
+| `Tier4LoadFeedback=1` | 3.4; 10.9 | 2.8; 8.5 | 2.7; 8.3 |
+| one optimising compiler, and not two | 3.6; 13.1 | 3.1; 10.1 | 2.8; 9.6 |
+
+The first row is slow in the first two rounds, probably because it ran first, beside other JVMs that were starting. Against the three rows of flags, the cache saves about a second, nearly all before the process listens.
+I had expected the profiles to save most of the compiling. The optimising compiler still took 9.6 to 12.8 s, since a profile only lets it begin sooner. Halving that compiler costs more than it frees, so its work is needed.
+
+**The target of 6 s is missed, and no cache is built.** That second is the most it could give, since this cache was trained on a real restart. It needs a training run for each installation and each Java, with vectors off,
+and a folder of code that the service may write. At 8.4 s the steps are 2.8 to listen, 0.4 to the close entry, 3.3 to read and file the bids, 0.3 for the shares and 1.6 from the hold to the result.
+Every share waits for the filing, because a bid is a head only if no later one links to it.
+
+The start is one thread's: the JVM and the config take a fifth of it, keys and certificates a third, the store an eighth and the ledger a fifth. Checking the signed jars of the certificates' library on another thread
+gained nothing in twelve pairs on a busy machine, at 3.30 s against 3.31, and was reverted.

@@ -83,6 +83,16 @@ Another reader found the argument sound, and four places where the code was not 
 That reader then read the fixes, and found that they close all four. It found no history within the bound that loses a receipt, forks the log, redirects anyone, or starts a takeover on silence alone.
 Four liars can let a third spare in, which G allows for. The first two findings were shown by tests, and the other two by reading.
 
+## What a third reading found
+
+This one read only the handover from a running machine, and a shard that is added again. 4,000 simulated days had just passed, and neither finding came from one. `TwoProcessesTest` has both.
+
+- **The successor spoke of what it lacked too soon.** Before it had copied the old machine, it told a recovering peer that it did not hold a batch, or had no tips of a cancelled auction. With five liars it can be the one honest
+  answer that such a peer relies on, so H was false. It now answers neither question, and no successor of its own, until it has taken over. The price: two such handovers in a shard with only a quorum up may wait for each other until one more peer returns. Both vote meanwhile.
+- **A boot did not sign its shard's placement,** as a move does. In a shard that is added again, a liar could show a starting peer the higher boots of the former processes. That peer's votes would then not count with the new processes', and a few restarts would cost the shard its quorum. No answer would have been wrong.
+
+H still leaves out urgent orders. The successor neither holds the old machine's, nor knows of a block that the old one voted for and did not lock. For those orders a handover counts as a lost disk.
+
 ## From the fence to the result
 
 The target is a result within 30 s when 8 or 9 of 21 go 1 s before the close, with 375,000 bids in the shard. With exactly 14 left, everything waits for the slowest spare, which must fetch and file the whole day before it makes a share.
@@ -113,6 +123,27 @@ Peers store a move and pass it through the shard and along the tree, and validat
   Urgent orders that it holds are not handed over, so for those it counts as a lost disk until a peer offers them. The new machine cannot hand over in its turn until it is ready.
 
 A spare fetches settled auctions only once a close that is near has settled.
+
+### Practising the takeover
+
+`SPARE=1 benchmarks/restart.py` has a warm spare on one core take over a closed auction of 375,000 bids, with four validators. Its profile was flat again, on a busy machine with AVX-512. In core-ms of 10,200:
+
+| compilers | table, book and heads | shares and keys | receiving | signatures without a peer's word | storing | hashing | collector | rows |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2,500 | 1,000 | 1,000 | 900 | 600 | 600 | 450 | 600 | 400 |
+
+Most of the rest is the core thread. But 123 optimised methods were thrown away, since the warm-up had never started a process, followed a move or fetched a lane. So a spare now ends its warm-up with four takeovers in the practice cluster, and one more auction.
+That takes it 14 to 20 s longer. The variants ran side by side on a quiet machine with AVX2, three times. These are core-ms until the shard was held, and then seconds until the result:
+
+| variant | first | second | third |
+| --- | --- | --- | --- |
+| before | 5,330; 6.73 | 4,480; 5.46 | 4,190; 5.24 |
+| with the practice (chosen) | 4,510; 6.08 | 3,430; 4.79 | lost to a fault of the script |
+| the compiler's niceness at 12 and not 17 | 4,840; 6.36 | 4,260; 5.37 | 4,720; 6.08 |
+| rows do not wait for the hold | 5,020; 6.68 | 4,280; 5.33 | 4,830; 6.04 |
+
+So the practice saves about a fifth, by two pairs, and the other two change nothing here. A fifth would bring 31.4 s under 30, and leave 51 s far over it. **No run on separate machines has shown either.**
+With four lanes the day has fewer batches than with 21, and no 13 peers wait on the spare.
 
 ## What was considered
 

@@ -95,8 +95,7 @@ public final class WarmUp implements AutoCloseable {
                 LOG.info("the warm-up is put off, because an auction is near its close");
                 Thread.sleep(PUT_OFF);
             }
-            // What is still to be compiled can wait for an idle moment. On one core it took an eighth, also at the
-            // close.
+            // What is still to be compiled can wait for an idle moment.
             Niceness.setFor("C2 Compiler", NICENESS);
             monitor.warmth(Warmth.WARM);
         } catch (InterruptedException _) {
