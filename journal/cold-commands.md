@@ -54,7 +54,51 @@ No trader's machine is like that, so the rehearsal now gives it the usual priori
 | flags alone, beside the first: native reflection; no customising of method handles; later compilation | 1.35; 1.50; 1.38, against 1.38, in six runs each |
 
 The first was reverted as too small, and brought back with the second. Together they took `bid place` from 1.78 to 1.49 s in ten pairs, on a busier machine. A book of 4,000 rows took 6.4 and 6.3 s, and its list 3.0 and 3.3, in three pairs.
-The price is a second way to run a record's codec. The rest of the second was not profiled, and none of this was timed on quiet cores.
+The price is a second way to run a record's codec. None of that was timed on quiet cores.
+
+### The rest of the second
+
+This is `bid place` against 21 validators, in an auction of 2,000 lots, sampled each millisecond by async-profiler and perf on a busy machine.
+
+| ms of processor time | before | |
+| --- | --- | --- |
+| the quick compiler | 720 | the cache held the methods' profiles, so each command began by compiling all that any of the training's eight had |
+| the thread that replays those | 30 | it is woken for each class, also if there are none |
+| the JVM's start | 120 | 80 load and link the cache's 4,300 classes |
+| Netty and TLS | 200 | 70 open all 75 jars for a `ServiceLoader`, and 40 start the JDK's own TLS, which Netty only asks whether it has version 1.3 |
+| Jackson | 115 | 30 load locales for a date format that is never used |
+| linking what the cache cannot hold | 100 | records' `equals` and `hashCode`, type switches, and lambdas that the training never met |
+| picocli | 90 | 11 proxies for annotations |
+| decoding, mostly the listing | 85 | |
+| arithmetic | 55 | it uses no vectors, and builds no table before the bid |
+| the launcher's shell | 25 | |
+| all else | 300 | nothing over 25 |
+
+On four cores the JVM reaches `main` at 0.15 s, has parsed the words at 0.38, dials at 0.55, has its extract at 0.65 and sends at 0.70. So the arithmetic, which I had suspected, is 3%, and nearly all is the first use of some class.
+
+`benchmarks/ColdSpeed.java` gave each of these eight commands in turn, on two cores of a quiet EPYC. The figures are the medians of an account's second command, in three runs.
+
+| | processor time, ms | on the wall, ms |
+| --- | --- | --- |
+| 6bd8f80c | 1,218; 1,244; 1,222 | 733; 755; 714 |
+| **no profiles,** a training with three validators and a real command's words, and no Vector API | 1,025; 1,095; 948 | 650; 708; 632 |
+| that, and the cache is not relocated | 928; 979; 1,001 | 608; 663; 684 |
+| that, and **four times the compiler's thresholds** | 992; 978; 901 | 672; 691; 625 |
+| ten times instead | 1,016; 975; 967 | 697; 685; 681 |
+| four times, and a young generation of 96 MB | 918; 979; 995 | 657; 691; 669 |
+
+The bold ones stay. The first takes a sixth off. The second is inside the spread of these runs: a first command took 986, 1,001 and 954 ms with it, and 1,081, 1,173 and 1,060 without. Five times the thresholds halved the methods that are compiled, from 2,000 to 970.
+Not relocating touches 18 MB less, but gained no time that I could measure, and gives up the randomness of those addresses. The losers were only flags.
+
+| not built | why not |
+| --- | --- |
+| one merged jar beside the cache, for about 50 ms | after an upgrade that kept the files' dates, it would run the old release |
+| lower thresholds for the arithmetic alone; less inlining | no gain in seven runs each |
+| parsing the words and the three JSON files by hand, for about 200 ms | a second parser for each |
+| a native image | it needs another toolchain, and a build for each system |
+| a process that stays, and serves the commands | that is the desk |
+
+**The target of 1 s is still missed by a real process.** Its floor is an empty JVM's 50 ms, 55 of arithmetic and the nine round trips. It takes 0.65 s with no distance, and the round trips and the waits for two roll calls add about 0.4.
 
 ## A starved validator that every quorum needs
 
