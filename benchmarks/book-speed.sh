@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Times whole books of megawatt bids, through each interface, on four validators on this machine. PYTHON needs httpx.
 # Arguments: rows in a book (10000), books from the program (5), and books from Python (10). Build first, with ./gavel --version.
+# VALIDATOR_CORES pins the validators, so that under taskset the trader can have cores of its own.
 set -euo pipefail
 shopt -s inherit_errexit
 rows=${1:-10000}
@@ -19,7 +20,7 @@ trap 'kill $(jobs -p); wait; rm -r "$work"' EXIT
   # Its heaps have room for too few books.
   gavel cluster down
   for config in gavel-cluster/validator-*/shard-0/config.json; do
-    GAVEL_JAVA_OPTS=-Xmx3g "$installed/bin/gavel" validator run "$config" >/dev/null 2>&1 &
+    GAVEL_JAVA_OPTS=-Xmx3g ${VALIDATOR_CORES:+taskset -c $VALIDATOR_CORES} "$installed/bin/gavel" validator run "$config" >/dev/null 2>&1 &
   done
   gavel prepare
   for account in warm program command desk single; do
