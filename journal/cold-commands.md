@@ -83,12 +83,13 @@ On four cores the JVM reaches `main` at 0.15 s, has parsed the words at 0.38, di
 | 6bd8f80c | 1,218; 1,244; 1,222 | 733; 755; 714 |
 | **no profiles,** a training with three validators and a real command's words, and no Vector API | 1,025; 1,095; 948 | 650; 708; 632 |
 | that, and the cache is not relocated | 928; 979; 1,001 | 608; 663; 684 |
-| that, and **four times the compiler's thresholds** | 992; 978; 901 | 672; 691; 625 |
+| that, and four times the compiler's thresholds (dceb8479, reverted) | 992; 978; 901 | 672; 691; 625 |
 | ten times instead | 1,016; 975; 967 | 697; 685; 681 |
 | four times, and a young generation of 96 MB | 918; 979; 995 | 657; 691; 669 |
 
-The bold ones stay. The first takes a sixth off. The second is inside the spread of these runs: a first command took 986, 1,001 and 954 ms with it, and 1,081, 1,173 and 1,060 without. Five times the thresholds halved the methods that are compiled, from 2,000 to 970.
-Not relocating touches 18 MB less, but gained no time that I could measure, and gives up the randomness of those addresses. The losers were only flags.
+Only the bold one stays, and takes a sixth off. Higher thresholds halve the methods that are compiled, but their gain is inside the spread of these runs. They also took a later `bid set` of 10,000 rows
+from 4.8 to 5.0 s, and once 5.7, to 5.4 to 5.8, and once 4.9.
+Not relocating touches 18 MB less, but gained no time that I could measure, and gives up the randomness of those addresses. The other losers were only flags.
 
 | not built | why not |
 | --- | --- |
