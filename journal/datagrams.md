@@ -59,7 +59,7 @@ The policy already has a timer and copies for whatever goes missing, so it needs
 - **Strangers cannot use it,** and replies go only to the stream's address. So it passes by no budget, and reflects nothing.
 - **A liar gains nothing.** It could always lose a request, or hang up on one.
 
-It costs about 400 lines, a UDP port, two packets for each connection, and a ping every 45 s on connections that bid, since datagrams do not keep the stream in a NAT's memory. A lost datagram also ranks its validator last for 10 s.
+It costs about 400 lines, a UDP port, two packets for each connection, and a ping every 45 s on connections that bid, since datagrams do not keep the stream in a NAT's memory.
 The simulator has no datagrams: to the policy a lost one is a request that fails, which it has.
 
 ## Late notices
@@ -139,7 +139,41 @@ Of the rest, planning and sealing have a quarter each. The floor is about 100 ms
 | CPU a bid, µs | 2,959, 2,940, 2,961 | **3,624, 3,329, 3,150** |
 
 So a lost packet costs about 110 ms either way, which is a timer and not a tick. In five of the six runs the worst second was among the day's first four, in which clients connect, as it was for [the standbys](standbys.md#over-real-tcp-on-one-machine).
-Why it is worse with datagrams is not traced. The JDK's AES-GCM is loaded and interpreted just then, and the validators' warm-up does not cover it. That may be part of the CPU too, but that build also ran beside two burst benchmarks, and the other beside one.
+The two builds differed in more than datagrams, so I ran one build with and without them, and logged the steps of each slow bid. The validators had 35 s of their warm-up and 16 quiet cores, and each run had a new seed.
+
+| ms, three runs each | no loss | loss, and datagrams switched off | loss |
+| --- | --- | --- | --- |
+| missed | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| single bids' 99.9th percentile | 175, 173, 152 | 203, 221, 208 | 219, 219, 216 |
+| that of the median second | 128, 130, 130 | 194, 205, 207 | 209, 209, 216 |
+| that of the worst second in ten | 138, 141, 140 | 220, 229, 259 | 292, 285, 314 |
+| that of the worst second | 211, 203, 177 | 381, 308, 347 | 342, 568, 410 |
+| which was, of the 30, number | 1, 1, 1 | 1, 1, 4 | 2, 1, 2 |
+
+**The worst second is the start's, in all nine runs.** Clients then connect, and a second of such a small day has so few bids that its 99.9th percentile is its slowest one. A full day's start lies 30 s before its rush.
+The worst second in ten is about 60 ms worse with datagrams, and these are the steps that I found.
+
+| what is lost | the bid's steps, ms | |
+| --- | --- | --- |
+| the request | late at 90 to 130, a copy, its receipt at 205 to 220 | as on TCP |
+| the receipt | late at 180, copies, and one has the receipt at 210 | as on TCP |
+| the receipt, after a notice that told of a longer wait | late at 290 to 310, and the receipt 25 later | TCP sends it again 200 ms after it left, and a datagram has only the policy's timer |
+| either, and a ping says so | the validator ranked as failed for 10 s, below one that must be dialled | mended in 38d31690 |
+
+A client that bids 100 times a second loses one a second, so it soon dialled for its next bids. On separate machines validators accepted 27 connections a second from 10 to 3 s before the close, against 3 on a smaller day without loss.
+That is all the evidence for the last row, and the mend's gain was not timed.
+
+That day, of 1.5 million bids at 6bd8f80c, missed none and had a rush wait of **444 ms, against a target of 300.** Two validators had 2.5 of their 4 cores stolen. Its median was 123 ms, and most seconds' 99.9th percentile 270 to 350,
+which fits the third row. From 9 to 5 s before the close, when the median was lowest, it was 240 to 255. The floor is a receipt's timer and one round trip, about 210.
+
+| not built | why not |
+| --- | --- |
+| send a late receipt twice | it adds packets just when the cluster is slow |
+| ping the holder when a calm receipt would be late | the same, with four packets |
+| trust a notice for less | those timers are what stops a crowd's copies |
+
+Two guesses were wrong. Most bids of over 240 ms had lost nothing, and I took that for stalls between the validators. But the days without loss have as many: they were sent in the last second, or were being refused by one validator after another.
+And I had blamed the loading of AES-GCM for the first seconds, which are as surely the worst without datagrams. It may still add to them.
 
 ## Not reached
 
