@@ -178,7 +178,7 @@ final class Jobs {
         }
     }
 
-    /** Long jobs leave a quarter of the workers to a chunk's later steps, which would wait behind them. */
+    /** Long jobs leave a quarter of the workers to a chunk's later steps, unless the result waits for them. */
     private int mostWorkers() {
         return host.workers() - host.workers() / 4;
     }
@@ -192,8 +192,9 @@ final class Jobs {
         long sharing = running.keySet().stream()
                 .filter(key -> key.line().step() == Step.SHARE)
                 .count();
+        int mostSharing = priority.get() == Host.Priority.NORMAL ? host.workers() : mostWorkers();
         return waiting.keySet().stream()
-                .filter(line -> line.step() != Step.SHARE || sharing < mostWorkers())
+                .filter(line -> line.step() != Step.SHARE || sharing < mostSharing)
                 .findFirst()
                 .orElse(null);
     }
