@@ -299,7 +299,8 @@ public class CloseSpeed {
         }
 
         boolean hasResult() {
-            return opening.isFinished() && self.closeTimes().latest().orElseThrow().steps().containsKey(CloseTimes.Step.RESULT);
+            return opening.isFinished()
+                    && self.closeTimes().latest().orElseThrow().steps().keySet().containsAll(Set.of(CloseTimes.Step.AMOUNTS, CloseTimes.Step.RESULT));
         }
 
         void runUntil(long untilNs) {

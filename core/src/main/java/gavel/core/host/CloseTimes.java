@@ -61,14 +61,14 @@ public final class CloseTimes {
     }
 
     /** What an opening had to do, and how much it had done by the close and by its last combination. */
-    public record Load(long entries, long heads, Work byTheClose, Work inAll) {
+    public record Load(long entries, long unlinked, Work byTheClose, Work inAll) {
         @Override
         public String toString() {
             return String.format(
                     Locale.ROOT,
-                    "%d entries, %d heads; combined %d by the close and %d in all; shared %d and %d",
+                    "%d entries, %d heads and withdrawals; combined %d by the close and %d in all; shared %d and %d",
                     entries,
-                    heads,
+                    unlinked,
                     byTheClose.combined,
                     inAll.combined,
                     byTheClose.shared,
