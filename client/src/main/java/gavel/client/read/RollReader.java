@@ -45,7 +45,7 @@ public final class RollReader {
     /** A roll call, or the notice that one is under way. */
     private static final Duration PATIENCE = Duration.ofMillis(250);
 
-    /** So many are tried at that pace while none gives a sign of life. With a third of them gone, they are seldom all gone. */
+    /** So many are tried at that pace while none gives a sign of life. With a third of them gone, they are seldom all gone. Further dials go at half that pace. */
     private static final int TRIED_SOON = 4;
 
     /**
@@ -262,7 +262,7 @@ public final class RollReader {
             if (asked.size() == wanted) {
                 timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessSlow);
             } else {
-                int doublings = links.routes().isSlow() ? 3 : Math.clamp(dialled - TRIED_SOON + 1L, 0, 3);
+                int doublings = links.routes().isSlow() ? 3 : dialled < TRIED_SOON ? 0 : 1;
                 timer = links.loop().after(DIAL_PATIENCE.toNanos() << doublings, () -> dialUpTo(dialled + 1));
             }
         }
