@@ -21,6 +21,7 @@ import gavel.protocol.roll.Hush;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,21 @@ public final class Bidding {
                                     .orElseGet(Fate.Unknown::new))
                             .toList());
         });
+    }
+
+    /**
+     * The same for a caller that can leave them in doubt. In the last seconds of bidding, when its next bid may be waiting, they are
+     * Unknown unless the answer is quick.
+     */
+    public CompletableFuture<List<Fate>> lookUpIfThereIsTime(Entries entries) {
+        CompletableFuture<List<Fate>> fates = lookUp(entries);
+        long nowNs = links.wallNs();
+        return nowNs < errands.closeNs() && Hush.ALL.covers(errands.closeNs(), nowNs)
+                ? fates.completeOnTimeout(
+                        Collections.nCopies(entries.count(), new Fate.Unknown()),
+                        Inquiry.PATIENCE.toMillis(),
+                        TimeUnit.MILLISECONDS)
+                : fates;
     }
 
     /** The final word on each entry, Revealed or Excluded, given a verified result's summary. */

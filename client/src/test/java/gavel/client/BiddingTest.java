@@ -129,6 +129,13 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
+    void inTheLastSecondsALookUpThatNobodyAnswersLeavesItsEntriesInDoubt() {
+        Entries bid = bids(1);
+        Bidding bidding = network.client().bidding(AUCTION, Times.nowNs() + 4_900_000_000L, 0);
+        assertThat(bidding.lookUpIfThereIsTime(bid).join()).containsExactly(new Fate.Unknown());
+    }
+
+    @Test
     void oneHonestRefusalDoesNotCompleteTheLiars() {
         servers.script = asked -> {
             if (asked.turn() > LIARS) {

@@ -138,7 +138,7 @@ final class Sender {
                 .distinct()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .toList());
-        ask(worthAsking.apply(inDoubt), progress, run -> Futures.await(bidding().lookUp(run)));
+        ask(worthAsking.apply(inDoubt), progress, run -> Futures.await(bidding().lookUpIfThereIsTime(run)));
     }
 
     /** Asks for each entry's row, after the settlement. */
