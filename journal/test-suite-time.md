@@ -60,3 +60,25 @@ A compaction that finishes before the close would do that, so the test now puts 
 | the web, Python and the linters | `web` | 432 | 1,968 |
 
 All parts together took about 12,000 s of CPU, which is over 6 minutes of 32 cores. At one look during the third stage 63% of the cores were idle, so joining the last two stages is the next thing to try.
+
+## The suite starved its own rehearsals
+
+A later run took 1,949 s and failed in `SeveralDaysTest`. The rehearsals had the machine to themselves, but ran four classes at once. `SecrecyTest` starts 21 validators as processes, so about 40 JVMs could be starting beside a day of 3 s.
+The two tests of secrecy took 500 s of CPU, and the other rehearsals 1,900. Secrecy moves its validators' clocks itself, and passed on four busy cores, so it now runs in the first stage. The rehearsals run two classes at a time.
+The linters moved to the first stage too, which leaves the web room for eight files at a time where it had six. The gain in time was not measured by itself.
+
+The reads of 5 s in that run's log need no starvation: three of `RehearsalTest`'s days take the quorum away at the close.
+
+The last two stages stay apart. Joining them could save about 300 s, but each has tests whose close is 12 s away, and a failed run costs far more. The stages' longest parts are mostly waits for closes, so 12 minutes would take tests that move the clocks.
+
+These failed by chance on busy machines:
+
+| test | cause | change |
+| --- | --- | --- |
+| `WarmUpTest`, with a validator gone | The listing and the first bids took the practice auction's 3 s. The product's warm-up did not fail then, but practised a close with no bids | An auction that sells nothing is held again for twice as long, up to 24 s |
+| `RollLiarsTest.oneValidatorSuffices` | A cold JVM took over 250 ms for the first answer, so the client rightly asked another | Only one answers, and a further question is allowed only for each 250 ms that have passed |
+| the extract in `client.test.ts` | the same, after 300 ms | the client's timers stand still during its reads |
+| the board's lines in `browser.test.ts` | Steps that miss a close of 30 s start over with one of 120 s, and a page waits only 90 s. Other tests that wait for a close had that fault too | `beforeClose` returns only once the close is as near as first planned |
+| the spread of a burst in `BiddingTest` | Two validators answered it all before the other handshakes ended | the same bound, in simulated time in `BerthTest` |
+
+The first four causes come from reading, and were not provoked again. `RehearsalTest`'s day with two sitters needs more than four busy cores for its seven cold validators: there 6bd8f80c passed over 211 and 169 bids, and 89dc48f5 68, 38 and none, though that run missed four.
