@@ -100,6 +100,8 @@ Not relocating touches 18 MB less, but gained no time that I could measure, and 
 | a process that stays, and serves the commands | that is the desk |
 
 **The target of 1 s is still missed by a real process.** Its floor is an empty JVM's 50 ms, 55 of arithmetic and the nine round trips. It takes 0.65 s with no distance, and the round trips and the waits for two roll calls add about 0.4.
+On separate machines at 04dc35e3 its median was 1.1 to 1.2 s and its 99th percentile 2.6 to 2.8, and 1 and 2 of 351 missed. At 6bd8f80c those had been 1.5 s, 5.4 to 5.7, and 5 and 10.
+But the processes had by then been given load hosts of their own, and the machines differed, so that is not this change's gain.
 
 ## A starved validator that every quorum needs
 

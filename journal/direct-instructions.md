@@ -101,6 +101,8 @@ Only sealing uses every core. The floor is about 60 ms of sealing on four cores,
 
 The first book pays for the compiler. A desk now practises 16,000 sealings and not 1,000, which costs 6 s of one core at its start. In two runs each, that took the first book from 4.8 and 6.0 s to 3.2 and 3.7 s.
 The rest needs a practice of the planning and the store, which I did not build.
+In a later profile of the first two books the compilers had 58% of the desk's time, and sealing 4%. The desk got only 0.75 of a core then, since its four validators and other work shared the four cores.
+So these figures overstate what a desk with its own cores takes. `VALIDATOR_CORES` now lets the script measure that, which has not been done.
 
 A `put` of one row took 113 ms from Python and 49 ms through the desk's API. Debian's httpx leaves Nagle's algorithm on, and with it off both take the same.
 Two reads in a row can wait 150 ms for the next roll call, so the desk's `overview`, and with it Python's `lots()`, takes 265 ms.
