@@ -11,6 +11,75 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a command says of its own outcome is true. */
 class FalseAnswersTest {
     @Test
+    void aBookThatIsFirstReadAfterTheCloseHasEndedTheBidsThatWaited() {
+        check("""
+                main> place DE 30x70
+                postpone
+                other> set
+                close
+                main> list
+                exits 0
+                """);
+    }
+
+    @Test
+    void emptyBooksCanBeFirstReadAfterTheClose() {
+        check("""
+                main> put_book
+                main> set DE 30x70
+                main> put_book
+                close
+                other> list
+                exits 0
+                """);
+    }
+
+    @Test
+    void aVoidBidThatOnlyGainedAReferenceIsNotStale() {
+        check("""
+                main> put north 20
+                main> put north 20 a
+                drop_north
+                postpone
+                main> place north 20
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aBidThatNeverArrivedAndWasWithdrawnDoesNotFailTheList() {
+        check("""
+                main held> place north 50
+                main> withdraw north
+                close
+                main> list
+                exits 0
+                """);
+    }
+
+    @Test
+    void norDoesOneWhoseCopyWasRefusedAfterItsWithdrawal() {
+        check("""
+                main> place north 30, north 40
+                main java lost_receipt> replace north 50 #2
+                main java> withdraw north #1, north #2
+                drop_north
+                main java> list
+                exits 0
+                """);
+    }
+
+    @Test
+    void oneThatMissedTheCloseDoes() {
+        check("""
+                main held> place north 50
+                close
+                main> list
+                exits 1
+                """);
+    }
+
+    @Test
     void aReplacementIsOverriddenByTheSameAmountUnderAnotherReference() {
         check("""
                 main> set north 30

@@ -90,7 +90,7 @@ final class History {
 
     private static Optional<Word> lastBook(View view) {
         return view.present().lines().books().stream()
-                .filter(Word::isProven)
+                .filter(book -> book.receipt.isPresent())
                 .max(Comparator.comparing(commit -> commit.precedence));
     }
 

@@ -264,7 +264,7 @@ final class LineView {
             return State.REVEALED;
         } else if (at < 0) {
             return State.EXCLUDED;
-        } else if (isOut(word)) {
+        } else if (isOut(word) && ending.filter(Word::isWithdrawal).isEmpty()) {
             return view.counts(word) && !word.excluded ? State.REFUSED : State.EXCLUDED;
         } else if (ending.filter(Word::isUnsharedWithdrawal).isPresent()
                 && view.isOpen()

@@ -178,7 +178,8 @@ final class Placing {
                 ? view.voidLine(row.id()).filter(past -> !endsWith(past, wish)).stream()
                         .flatMap(LineView::givenBids)
                         .filter(bid -> !view.isBarred(bid))
-                : endedElsewhere.getOrDefault(Optional.of(wish.ask()), List.of()).stream();
+                : endedElsewhere.getOrDefault(Optional.of(wish.ask()), List.of()).stream()
+                        .filter(_ -> view.voidLines(lot).noneMatch(past -> endsWith(past, wish)));
         Stream<Word> overridden = inOwnBooks.getOrDefault(row.id(), List.of()).stream()
                 .filter(member -> line.highestRevision() > member.precedence.revision());
         return !endsWith(line, wish)

@@ -51,6 +51,9 @@ final class Word {
     Optional<Reason> against = Optional.empty();
     boolean excluded;
 
+    /** Present in a commit, once a member's row shows that it counted. It has no row of its own. */
+    Optional<Rank> rankByRows = Optional.empty();
+
     /** Present in a member of a set, once it is no longer {@link Sets staged}. */
     private Optional<Word> commit = Optional.empty();
 
@@ -78,6 +81,7 @@ final class Word {
         ending.revealed = revealed;
         ending.against = against;
         ending.excluded = excluded;
+        ending.rankByRows = rankByRows;
         ending.commit = commit;
         return ending;
     }
@@ -168,7 +172,7 @@ final class Word {
 
     /** Whether it is known to be in its listing's cut. */
     boolean isProven() {
-        return receipt.isPresent() || revealed.isPresent();
+        return receipt.isPresent() || revealed.isPresent() || rankByRows.isPresent();
     }
 
     /** Whether validators are known to have it, so that the account's other machines can know of it. */
@@ -200,7 +204,8 @@ final class Word {
 
     Optional<Rank> rank() {
         return receipt.map(it -> commit.isPresent() ? it.rank().ofMember(entry.memberIndex(0)) : it.rank())
-                .or(() -> revealed.map(it -> it.row().rank()));
+                .or(() -> revealed.map(it -> it.row().rank()))
+                .or(() -> rankByRows);
     }
 
     Optional<Status> status() {

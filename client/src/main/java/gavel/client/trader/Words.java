@@ -351,8 +351,13 @@ final class Words {
                     word.revealed = Optional.of(revealed).filter(_ -> !word.excluded);
                     word.receipt = word.receipt.filter(_ -> !word.excluded);
                     word.amount = word.amount.or(() -> Ask.in(revealed.row()));
+                    settleCommit(word);
                 });
-            case Fact.Excluded(Digest slot) -> learn(slot, word -> word.excluded = true);
+            case Fact.Excluded(Digest slot) ->
+                learn(slot, word -> {
+                    word.excluded = true;
+                    settleCommit(word);
+                });
             case Fact.Listed(Listing listing) -> {
                 terms = Optional.of(Terms.of(listing));
                 holdings.touchAll();
@@ -479,6 +484,21 @@ final class Words {
         touch(word);
         if (!word.isProven()) {
             unproven.add(word);
+        }
+    }
+
+    /** A set counts whole or not at all. The row of a barred or forged member does not say which. */
+    private void settleCommit(Word member) {
+        Word commit = member.witness();
+        if (commit.equals(member) || commit.excluded || commit.rankByRows.isPresent()) {
+            return;
+        }
+        commit.excluded = member.excluded;
+        commit.rankByRows = member.status()
+                .filter(it -> it != Status.REVOKED && it != Status.SUSPENDED && it != Status.BAD_SIGNATURE)
+                .flatMap(_ -> member.rank());
+        if (commit.excluded || commit.rankByRows.isPresent()) {
+            touch(commit);
         }
     }
 
