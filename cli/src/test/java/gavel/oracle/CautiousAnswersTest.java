@@ -3,6 +3,7 @@ package gavel.oracle;
 import static gavel.oracle.Transcript.check;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Histories in which the manual has the client stop or doubt, though a success would have been true as well. */
 class CautiousAnswersTest {
@@ -45,6 +46,55 @@ class CautiousAnswersTest {
                 main> place north 30, north 50
                 exits 2
                 stands nothing
+                """);
+    }
+
+    @Test
+    void itsBidStopsANewOneBesideIt() {
+        check("""
+                main> place DE 20x60 base
+                main lost_receipt> withdraw DE
+                postpone
+                main> place DE 40x80
+                exits 2
+                """);
+    }
+
+    @Test
+    void aWithdrawalIsNotCopiedToALineThatHasBeenGivenSince() {
+        check("""
+                main> place DE 30x70
+                main held> withdraw DE
+                postpone
+                main held> place DE 50x90
+                main> again
+                other> list
+                exits 1
+                """);
+    }
+
+    @Test
+    void aPutGoesByTheRangeOfTheListingThatItsProgramKnows() {
+        check("""
+                narrow
+                main behind> withdraw north
+                postpone
+                main behind> put north 50
+                exits 2
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a revoked book's rows do not say whether it was whole",
+            withExceptions = AssertionError.class)
+    void aBidThatARevokedBookHadEndedIsPastInAFolderThatFirstReadsAfterTheClose() {
+        check("""
+                main> place DE 40x80
+                main> set
+                revoke
+                close
+                other> list
                 """);
     }
 

@@ -58,10 +58,12 @@ enum Feature {
     PLAIN_BIDS,
     DAMAGED_KEYS(Fault.DAMAGED_KEY),
     /** Books for one border. */
-    BORDERS;
+    BORDERS,
+    /** The close comes before anything that is on its way can arrive or be sent again. */
+    SUDDEN_CLOSE;
 
     /** A history has these only if they are named, and then always. */
-    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, DAMAGED_KEYS, BORDERS);
+    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, DAMAGED_KEYS, BORDERS, SUDDEN_CLOSE);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of makes it so.
     private final List<Enum<?>> brings;

@@ -42,6 +42,10 @@ final class Generator {
             .map(Step::parse)
             .toList();
 
+    private static final List<Step> SUDDEN_ENDING = Stream.of("close", "main> list", "other java> list")
+            .map(Step::parse)
+            .toList();
+
     private final SplittableRandom random;
     private final Set<Feature> features;
     private final List<String> lots;
@@ -72,7 +76,8 @@ final class Generator {
                 left--) {
             generator.steps.add(generator.next());
         }
-        return Stream.concat(generator.steps.stream(), ENDING.stream()).toList();
+        List<Step> ending = generator.features.contains(Feature.SUDDEN_CLOSE) ? SUDDEN_ENDING : ENDING;
+        return Stream.concat(generator.steps.stream(), ending.stream()).toList();
     }
 
     private Step next() {

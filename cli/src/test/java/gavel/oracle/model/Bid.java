@@ -9,6 +9,8 @@ import gavel.oracle.history.Row;
  * @param deposit 0 for the standard one
  */
 record Bid(Ask ask, String reference, int deposit) {
+    static final Bid NONE = new Bid(Ask.NONE, "", 0);
+
     static Bid of(Row row) {
         return new Bid(row.ask(), row.reference(), row.deposit());
     }
@@ -25,6 +27,11 @@ record Bid(Ask ask, String reference, int deposit) {
     /** Whether the row "stands already" as this bid. */
     boolean fulfils(Row row) {
         return hasWordsOf(row) && (row.deposit() == 0 || row.deposit() == deposit);
+    }
+
+    /** "A new amount, deposit or line ranks as a new bid", and a new reference does not. */
+    boolean ranksAs(Bid other) {
+        return ask.equals(other.ask) && deposit == other.deposit;
     }
 
     boolean exceedsItsDeposit() {

@@ -71,7 +71,8 @@ record Carrying(Reading reading) {
         boolean isBid = !copy.bids().isEmpty();
         Course copied = isBid ? Send.of(copy) : new Send(List.of(copy), List.of(), Map.of(), Warning.NEVER);
         // The manual does not say whether a lot's withdrawal is copied whole, or for each line.
-        boolean isSure = isBid || word.place().equals(place);
+        boolean hasGivenALine = reading.pending().anyMatch(it -> !it.isCopy() && place.covers(it.place()));
+        boolean isSure = isBid || (word.place().equals(place) && !hasGivenALine);
         return isSure ? Stream.of(copied) : Stream.of(copied, Send.NOTHING);
     }
 }

@@ -156,7 +156,7 @@ final class Hearing {
                     && before.entrySet().stream()
                             .anyMatch(old -> old.getKey().lot().equals(row.lot())
                                     && old.getValue().equals(bid)
-                                    && !bid.equals(end.firm().standing().get(old.getKey())));
+                                    && !bid.ranksAs(end.firm().standing().getOrDefault(old.getKey(), Bid.NONE)));
         }
         return !given.verb().setsBook()
                 || !moves
@@ -205,11 +205,7 @@ final class Hearing {
         boolean mayDoubt = end.world()
                 .such((it, at) -> !at.arrived() && (it.isBook() || at.folders().contains(given.machine())))
                 .anyMatch(it -> it.isBook() || !end.terms().isCancelled(it) || isLastWord(it));
-        // After a postponement "that folder lists a bid whose withdrawal had no receipt as unconfirmed".
-        mayDoubt |= end.world()
-                .such((it, at) ->
-                        at.folders().contains(given.machine()) && it.date().leftInDoubt())
-                .anyMatch(it -> it.bids().isEmpty() && end.terms().isCancelled(it) && isLastWord(it));
+        mayDoubt |= end.world().such(end::wasCutOffFromItsReceipt).anyMatch(this::isLastWord);
         // A program may still be waiting for the receipt of one that has arrived.
         mayDoubt |= given.command().via().staysUp() && end.isAnyProgramSending();
         require(mayDoubt || !doubts, Rule.CLEAR_INSTRUCTION_SUCCEEDS, "nothing is unconfirmed");
@@ -220,7 +216,7 @@ final class Hearing {
         if (!doubts && answer.exit().isPresent()) {
             boolean fails = answer.verdict() == Verdict.FAILED;
             require(
-                    (fails && (meetsABook() || hasRefusedBid()))
+                    (fails && (meetsABook() || hasRefusedBid() || hasMissedTheClose()))
                             || end.views()
                                     .map(view ->
                                             view.waiting().isEmpty() ? end.voidBids(view, _ -> true) : Warning.ALWAYS)
@@ -252,6 +248,14 @@ final class Hearing {
         return end.world()
                 .such((it, _) -> it.kind() == Instruction.Kind.STOPPED && !it.isBook())
                 .anyMatch(it -> !it.bids().isEmpty());
+    }
+
+    /** Whether the folder's last word on a line is a bid that is "excluded", since "it missed the close". */
+    private boolean hasMissedTheClose() {
+        return end.terms().stage() == Terms.Stage.CLOSED
+                && end.hoped().standing().keySet().stream()
+                        .anyMatch(line ->
+                                !end.world().hasArrived(end.hoped().last(line).orElseThrow()));
     }
 
     private boolean isLastWord(Instruction it) {

@@ -34,9 +34,24 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
         List<Instruction> receipted = world.such((it, at) -> at.arrived()
                         && (it.isBook() || at.senders() == 0 || !at.folders().contains(given.machine())))
                 .toList();
-        return isAnyProgramSending()
-                ? Stream.of(this, new Reading(given, world, terms, new View(terms, receipted), hoped))
-                : Stream.of(this);
+        World cutOff = world.change(
+                world.such(this::wasCutOffFromItsReceipt).toList(),
+                at -> new Instruction.Whereabouts(false, at.folders(), at.senders()));
+        return Stream.of(
+                        Stream.of(this),
+                        Stream.of(new Reading(given, world, terms, new View(terms, receipted), hoped))
+                                .filter(_ -> isAnyProgramSending()),
+                        Stream.of(new Reading(given, world, terms, cutOff.firm(terms), hoped))
+                                .filter(_ -> !cutOff.equals(world)))
+                .flatMap(readings -> readings);
+    }
+
+    /** After a postponement "that folder lists a bid whose withdrawal had no receipt as unconfirmed", even if it has arrived. */
+    boolean wasCutOffFromItsReceipt(Instruction it, Instruction.Whereabouts at) {
+        return at.folders().contains(given.machine())
+                && it.date().leftInDoubt()
+                && it.bids().isEmpty()
+                && terms.isCancelled(it);
     }
 
     /** The same, if the rows of some of the folder's unconfirmed books are no bids. */

@@ -7,12 +7,20 @@ import gavel.oracle.history.Step;
  * What the exchange's orders have made of the auction.
  *
  * @param listing the latest, counted from 0
+ * @param highestBefore the highest price of the listing before that
  * @param bars how many revocations and suspensions there have been
  * @param suspendedIn the latest listing that a suspension reached, or -1
  * @param northWithdrawnIn the latest listing from which the exchange withdrew that lot, or -1
  */
-record Terms(int listing, Stage stage, int highestPrice, int bars, int suspendedIn, int northWithdrawnIn) {
-    static final Terms FIRST = new Terms(0, Stage.OPEN, Integer.MAX_VALUE, 0, -1, -1);
+record Terms(
+        int listing,
+        Stage stage,
+        int highestPrice,
+        int highestBefore,
+        int bars,
+        int suspendedIn,
+        int northWithdrawnIn) {
+    static final Terms FIRST = new Terms(0, Stage.OPEN, Integer.MAX_VALUE, Integer.MAX_VALUE, 0, -1, -1);
 
     enum Stage {
         OPEN,
@@ -26,17 +34,21 @@ record Terms(int listing, Stage stage, int highestPrice, int bars, int suspended
             case CLOSE -> stage == Stage.OPEN ? at(Stage.CLOSED) : this;
             case POSTPONE -> relisted(Integer.MAX_VALUE);
             case NARROW -> relisted(Step.Event.NARROW_RANGE);
-            case REVOKE -> new Terms(listing, stage, highestPrice, bars + 1, suspendedIn, northWithdrawnIn);
-            case SUSPEND -> new Terms(listing, stage, highestPrice, bars + 1, listing, northWithdrawnIn);
+            case REVOKE ->
+                new Terms(listing, stage, highestPrice, highestBefore, bars + 1, suspendedIn, northWithdrawnIn);
+            case SUSPEND -> new Terms(listing, stage, highestPrice, highestBefore, bars + 1, listing, northWithdrawnIn);
             case DROP_NORTH ->
-                stage == Stage.OPEN ? new Terms(listing, stage, highestPrice, bars, suspendedIn, listing) : this;
+                stage == Stage.OPEN
+                        ? new Terms(listing, stage, highestPrice, highestBefore, bars, suspendedIn, listing)
+                        : this;
             case ARRIVE, BACKUP, RESTART, SET_CLOCK, SLEW, NEXT_DAY -> this;
         };
     }
 
     /** The listing before, as a program takes it that has not heard of its end. */
     Terms earlier() {
-        return new Terms(listing - 1, Stage.OPEN, Integer.MAX_VALUE, bars, suspendedIn, northWithdrawnIn);
+        return new Terms(
+                listing - 1, Stage.OPEN, highestBefore, Integer.MAX_VALUE, bars, suspendedIn, northWithdrawnIn);
     }
 
     /** Whether the account may bid in the latest listing. */
@@ -70,10 +82,10 @@ record Terms(int listing, Stage stage, int highestPrice, int bars, int suspended
     }
 
     private Terms at(Stage next) {
-        return new Terms(listing, next, highestPrice, bars, suspendedIn, northWithdrawnIn);
+        return new Terms(listing, next, highestPrice, highestBefore, bars, suspendedIn, northWithdrawnIn);
     }
 
     private Terms relisted(int highest) {
-        return new Terms(listing + 1, Stage.OPEN, highest, bars, suspendedIn, northWithdrawnIn);
+        return new Terms(listing + 1, Stage.OPEN, highest, highestPrice, bars, suspendedIn, northWithdrawnIn);
     }
 }
