@@ -471,3 +471,14 @@ A second model found each answer in the manual, and judged the change sound. It 
 | `client.test.ts`, one validator's extract | The client's timers are held, so it would not notice one that is too short. It now shows that a doctored extract is passed over with no timer |
 | `deadline.ts`, `WarmUpTest`, `FramedConnectionTest` | as strict |
 | `Slicer` gives real processes load hosts of their own | **An easier workload, chosen after misses.** The rows and checks are the same, and no trader's machine starts others' processes. Real days before and after e9c35bd5 are not comparable |
+| `BiddingTest`, a burst that spreads | **Moved after a failure,** to simulated time in `BerthTest`, with the same bound and four seeds. No test shows the spreading over real sockets |
+
+The same reader changed the oracle's model in five more places after a second search, again having read the client.
+
+| the manual | the model now allows |
+| --- | --- |
+| a list "exits with 1 if a bid that you have not withdrawn does not compete" | that, if the folder's last word on a line is a bid that missed the close |
+| "a bid whose withdrawal is unconfirmed ... still counts as a bid beside a new one" | that stop, after a postponement, even if the withdrawal had arrived |
+| `bid again` copies a word "if you have given nothing for that line" | no copy of a lot's withdrawal, if the folder has an unconfirmed instruction on that lot |
+| "a new amount, deposit or line ranks as a new bid" | no note of a new rank, if the old line keeps its amount and deposit under another reference |
+| a put's slips "are judged by what the folder knows" | the range of the cancelled listing, in a program that has not heard of the next. It had taken that listing to have none |

@@ -105,3 +105,19 @@ On 6bd8f80c, 5,000 of each set ran from the seeds 4,000,000, 4,010,000, 4,020,00
 | a withdrawal with a lost receipt, `postpone`, `list`, three times | The model's. It is one of the three marked above | The manual gives the client's answer in all three, so [the model changed](changed-tests.md#a-fourth-reader) |
 
 A first guess was that the client could tell that the withdrawal had arrived. A cancelled listing gives no receipt, so it cannot know that another machine's read would show it too.
+
+## Another twenty thousand, and a sudden close
+
+On 101b31be, from the seed 5,000,000 and so on, **six more failed,** each in a shape of its own. In all, what stood was what the model wanted.
+One was the client's: a bid whose late copy was refused after its withdrawal made `bid list` exit with 1. [Five were the model's](changed-tests.md#a-fourth-reader).
+
+One of those five shrank to `held place; close; list`, which the search should have met at once. Every history resent everything before its close, so **no instruction was ever in doubt at the close, and no folder first read after it.**
+The feature `sudden_close` leaves those steps out. Of its first 4,000 histories, from the seed 6,000,000, 18 failed:
+
+| history | what was wrong | now |
+| --- | --- | --- |
+| `place; postpone; other set; close; list`, 16 times | The list called the old bid `unconfirmed` and exited with 3, for good. A commit has no row, so a folder with no receipt never learnt that the book had counted | A member's row settles its commit |
+| `put north 20; put north 20 a; drop_north; postpone; place north 20` | The row was called stale, though its line still had it | It is placed |
+| `place; set; revoke; close; other list` | The bid is listed as void and not as withdrawn, with exit code 1. A revoked member's row does not say whether its set was whole | marked in `CautiousAnswersTest` |
+
+The first form of that fix gave such a commit no rank, and six of the same 4,000 then crashed in `bid list`. With the second, only the last history above fails.
