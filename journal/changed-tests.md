@@ -482,3 +482,11 @@ The same reader changed the oracle's model in five more places after a second se
 | `bid again` copies a word "if you have given nothing for that line" | no copy of a lot's withdrawal, if the folder has an unconfirmed instruction on that lot |
 | "a new amount, deposit or line ranks as a new bid" | no note of a new rank, if the old line keeps its amount and deposit under another reference |
 | a put's slips "are judged by what the folder knows" | the range of the cancelled listing, in a program that has not heard of the next. It had taken that listing to have none |
+
+## A fifth reader
+
+A model that wrote none of them read the changes to tests from 6bd8f80c to 8ace6d54, and ran none. It judged the five changes above sound, and found one that this page lacked.
+
+| change | verdict |
+| --- | --- |
+| the suite runs two rehearsal classes at a time and not four, and the tests of secrecy apart from them | **A quieter machine, chosen after `SeveralDaysTest` failed.** No test's limits or days changed, and the product's turns on its core thread were mended too. [The suite's journal](test-suite-time.md#the-suite-starved-its-own-rehearsals) has the cause |

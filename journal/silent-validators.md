@@ -23,7 +23,7 @@ One machine that was shared with other work could not stand in for them: a day o
 | change | by itself |
 | --- | --- |
 | The last sixth of the load hosts have only the accounts that start processes. The rows and what is timely are the same | Not measured. The hosts with idle cores missed 1 of the 28. **It makes the day easier for the load hosts, and is no gain of the product's** |
-| From 15 s before a close, one validator that has all the receipts ends a lookup | One request and no handshake, where it was at least seven and six. The price is that a liar can show a later copy's receipt, and so a later rank until the result, as for any bid that is sent twice |
+| From 15 s before a close, one validator that has all the receipts ends a lookup | One request and no handshake, where it was at least seven and six. The price is that a liar can show a later copy's receipt, as for any bid that is sent twice. The folder then lists that later stamp for good, and the result still has the earlier one |
 | A handshake that is overdue no longer counts as a hope, while the client has tried at most n-q validators | `RushWaits cold` with `-Dfrom=-3600`, seeds 1 and 2: 11 and 10 missed before, and none after. The slowest took 1.0 and 1.7 s |
 | A wait for a result leaves a validator that sends no notice after 0.4 s, slow cluster or not. Lots and whole results now get that notice too | From 6.4 to 0.4 s for each silent validator. A cluster whose notices do take seconds gets up to eight requests from a client, with growing pauses |
 | A page pings its validator just after the close, and leaves if another answers first | It has a new watch about 2 s after the close, and had none for up to 30 |
