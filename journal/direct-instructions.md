@@ -72,9 +72,9 @@ What is left is the JVM: 1.6 s of CPU, most of it first uses. The ahead-of-time 
 
 ## Against 3a8ab191
 
-`benchmarks/book-speed.sh` at 36b35933, on 32 quiet EPYC cores with no AVX-512, four validators and no distance. Three alternating runs. The later build also has rolls.
+`benchmarks/book-speed.sh` on a build from shortly before 5513750a, on 32 quiet EPYC cores with no AVX-512, four validators and no distance. Three alternating runs. The later build also has rolls.
 
-| | 3a8ab191 | 36b35933 |
+| | 3a8ab191 | the later build |
 | --- | --- | --- |
 | cold `bid place`, median of ten in each run | 998, 993 and 995 ms | 829, 737 and 805 ms |
 | the worst of the thirty | 1,141 ms | 951 ms |

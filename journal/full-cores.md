@@ -22,9 +22,9 @@ shorter peak. The machines were AMD EPYC of family 25. The first three runs shar
 | build | rush wait, ms | missed | lateness, ms | results, s | cores on background work in the last 2 s | cores on the load | wait for the host, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 3.0.0 | 727 | 0 | 11 | 8.4 | 0.7 | 1.4 | 7 |
-| before (82a69cb7) | 1,473 | 4,814 | 42 | 5.3 | 7.1 | 2.0 | 2 |
+| before | 1,473 | 4,814 | 42 | 5.3 | 7.1 | 2.0 | 2 |
 | the same, with a profiler in three processes | 1,427 | 2,507 | 47 | 4.8 | | | 5 |
-| after (0875bc0f) | 1,094 | 301 | 93 | 5.6 | 1.3 | 2.4 | 92 |
+| after | 1,094 | 301 | 93 | 5.6 | 1.3 | 2.4 | 92 |
 | 3.0.0 | 449 | 0 | 10 | 8.9 | 1.5 | 1.7 | 24 |
 | after | 608 | 0 | 25 | 4.7 | under 0.1 | 2.5 | 6 |
 

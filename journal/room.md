@@ -107,7 +107,7 @@ traders' room at 3 s, with a third of each lane still free. I took that for the 
 
 The second row's test had 420,000 bids in the last 10 s, which was my guess. The third has 330,000, as a standard day does.
 
-The match was chance. The last safe moment looks only at the last 3 s, and with the rule the day missed 658 (8f2622fe). All of those were on the seven load machines
+The match was chance. The last safe moment looks only at the last 3 s, and with the rule the day missed 658. All of those were on the seven load machines
 that had reached their limit of 20,000 open files: greedy accounts count as many bids when accounts are divided, so the other slices get up to 5,000 clients, which then cannot dial.
 A second reader confirmed that, and noted that 22 of the earlier 562 were on a machine just below its limit.
 

@@ -45,9 +45,9 @@ The second row was tried first. It is worse than the old rule on machines with l
 - Releases are combined first, and verified one by one only if the blind is wrong.
 - `Chain` follows the links of several sets in the lanes of a vector. `benchmarks/LinkSpeed.java` shows no gain on the standard day, where a validator takes about 440 ms either way and 190 of it is hashing. In `benchmarks/SetSpeed.java`, 210,000 rows of books take 48 ms instead of 54 with AVX2, and 32 instead of 48 with AVX-512, at best of 30 passes. A whole day of books has not been measured.
 
-`CloseSpeed` on a quiet machine with AVX2 gave these times to results in three runs each. The later commit also has the [flat table](one-table.md), and lacks the batched combinations.
+`CloseSpeed` on a quiet machine with AVX2 gave these times to results in three runs each. The later build also has the [flat table](one-table.md), and lacks the batched combinations.
 
-| ms | 574fb95d | 5df6d31c |
+| ms | 574fb95d | a build from shortly before 2fddf6a1 |
 | --- | --- | --- |
 | calm | 2,387, 2,133, 2,000 | 2,395, 1,932, 1,893 |
 | seven gone | 3,951, 3,295, 3,325 | 3,165, 2,474, 2,606 |

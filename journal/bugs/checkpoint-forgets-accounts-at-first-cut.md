@@ -1,6 +1,6 @@
 # A checkpoint between two cuts changed which bids get shares
 
-**Found by** the lead developer, a model, while reading [the fix for bids in another shard](wrong-shard-bid-is-opened.md). It was shown in a test, and not on real processes. No release had it.
+**Found by** a model, while reading [the fix for bids in another shard](wrong-shard-bid-is-opened.md). It was shown in a test, and not on real processes. No release had it.
 
 **How it showed.** One shard of an auction is cut, an account is enrolled, and another auction's settlement makes a checkpoint. A process or an auditor that starts there bars the new account's key in other shards, and one that
 followed the log does not. With an entry of that key in a liar's lane, they would disagree on which bids get shares.

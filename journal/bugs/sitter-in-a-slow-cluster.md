@@ -12,7 +12,7 @@
 | a held bid's next try waited for its timer, even once a later bid had a receipt | The timers follow the round trip, which starved cores stretch. One bid waited 6 s for its first copy | That receipt wakes it |
 | that copy asked for a receipt within half the bid's age | The validator that had just served the later bid refused it | It asks for one within the bid's age |
 
-**A wrong guess.** The lead blamed only the last rule. Most of the time lost was in sending no copy at all.
+**A wrong guess.** Only the last rule was blamed at first. Most of the time lost was in sending no copy at all.
 
 **After the fix** that day still fails on such cores. Three runs of each build, in turn and beside four busy loops, had median waits from 1 to 5 s, which swamps any difference.
 The new one missed 21, 4 and 195 bids, and the old 10, 64 and 230. Only the tests in simulated time show the gain.
