@@ -9,6 +9,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.wire.Digest;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,34 @@ class SlowSitterTest extends OnScriptedCluster {
     void byItselfItLosesNoMoreThanOneWait() {
         sendOne(1);
         client.runMs(2 * (RECEIPT_MS + TRIPS_MS));
+        assertThat(held.getNow(new Fate.Unknown())).isInstanceOf(Fate.Acknowledged.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aSlowReceiptBeforeItDoesNotLetTheLiarKeepItUntilTheClose(long seed) {
+        client = new ManualTransport(servers.cluster, 2, seed);
+        client.keeps = request -> {
+            var _ = client.after(0, () -> {
+                Errands.Listener listener = client.kept.removeFirst();
+                long leftMs = ManualTransport.CLOSE_MS - request.atMs();
+                IntStream.range(0, 3).forEach(_ -> listener.onNotice());
+                if (leftMs > 4_000 || leftMs < 3_900) {
+                    var _ = client.after(
+                            MILLISECONDS.toNanos(leftMs > 4_000 ? 3_000 : 100),
+                            () -> listener.onAnswers(
+                                    servers.receipts(Digest.ZERO, request.validator(), request.entries(), QUORUM)));
+                }
+            });
+            return true;
+        };
+        client.runMs(ManualTransport.CLOSE_MS - 11_500 - client.nowMs());
+        CompletableFuture<Fate> earlier = client.send(entry(1));
+        client.runMs(7_500);
+        assertThat(earlier).isDone();
+
+        held = client.send(entry(0));
+        client.runMs(3_000 + TRIPS_MS);
         assertThat(held.getNow(new Fate.Unknown())).isInstanceOf(Fate.Acknowledged.class);
     }
 

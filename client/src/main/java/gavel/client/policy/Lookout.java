@@ -18,6 +18,11 @@ final class Lookout {
     private final Transport transport;
     private long receiptDueNs;
     private long wayNs;
+
+    /** How long after the latest wave it is late, however slow the cluster or this machine has lately been. */
+    private long longestNs;
+
+    private long waveNs;
     private boolean drawnOut;
 
     Lookout(Delivery delivery, Routes routes) {
@@ -29,8 +34,12 @@ final class Lookout {
     /** @param extraNs how much longer than usual the answer may take */
     void onWave(long extraNs) {
         noticed = false;
-        receiptDueNs = transport.monotonicNs() + extraNs + delivery.deadline.grown(routes.wordNs(), 1);
-        lookIn(extraNs + delivery.deadline.grown(routes.noticeNs(delivery.deadline.untilCloseNs()), 4));
+        waveNs = transport.monotonicNs();
+        long leftNs = delivery.deadline.untilCloseNs();
+        longestNs =
+                leftNs <= 0 || delivery.isBurst() ? Long.MAX_VALUE : extraNs + Math.max(Deadline.LONG_NS, leftNs / 2);
+        receiptDueNs = waveNs + extraNs + delivery.deadline.grown(routes.wordNs(), 1);
+        lookIn(Math.min(longestNs, extraNs + delivery.deadline.grown(routes.noticeNs(leftNs), 4)));
     }
 
     /** @param notices how many its sender has sent */
@@ -79,8 +88,9 @@ final class Lookout {
             if (delivery.isOver()) {
                 return;
             }
-            if (noticed && receiptDueNs - nowNs > 0) {
-                lookIn(receiptDueNs - nowNs);
+            long leftNs = Math.min(receiptDueNs - waveNs, longestNs) - (nowNs - waveNs);
+            if (noticed && leftNs > 0) {
+                lookIn(leftNs);
             } else if ((mayBeBehind && nowNs - dueNs > BEHIND_NS)
                     || delivery.attempts.any(attempt -> attempt.replied)) {
                 lookIn(BEHIND_NS, false);
