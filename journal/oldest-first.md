@@ -79,6 +79,39 @@ The *span* runs from the first bid that is missed to the last that counts, and t
 The chosen one is better on six seeds of eight, and worse on one. It counts 3% fewer bids, with slightly more pings and requests. It was not measured on real processes.
 It evens the queues out and bounds nothing: a client's first bid still cannot know which queue is long.
 
+## Turns on a slow core
+
+On a crowded machine `SeveralDaysTest` passed over 19 bids, from 2.4 s before the close. Datagrams and standbys were new, and I suspected them. Neither showed in the traces.
+I played the test's two days on four cores beside busy loops, and logged each entry's steps at the client and the validators. The first day, whose validators are cold, had the trouble.
+
+Clients' requests and peers' messages reach the core thread in turns. A turn was a slice of the clock, 6 ms and 0.5 ms, and each queue had one in each pass through the thread's events.
+A starved thread's pass takes 100 to 400 ms, and one cold task or one preemption uses up a slice. So both queues got far less than came.
+
+| queue | what the trace showed | change |
+| --- | --- | --- |
+| the port's | Requests waited for 2 to 6 s, where no lane's head counts them. A connection kept the turn for 1,024 entries, so its requests of 0.3 s went ahead of another's of 2 s | caa41e2f: the order of arrival, with at most 1,024 entries of each sender in line. A turn takes 1,024 however long that lasts |
+| a peer's | 52 messages waited for 1.2 s. That peer's lane halted for want of votes, word of the halt came late, and entries were passed to it. Those that it passed back were still unread at the close | 2375fc73: a turn may last 1/n of the time that it has waited. Six liars of 21 can so lengthen a pass by 40% |
+
+Each figure is one first day of 1,500 bids. A bid is *overtaken* if it is missed while any that was sent a second later counts. That is stricter than the check, which needs a witness from the same load host, stamped a second before the close.
+The machine was busy with other work too. Old and new builds ran in turn, but for three of the six in the third row.
+
+| | loops | failed the check | overtaken | counted |
+| --- | --- | --- | --- | --- |
+| 6bd8f80c | 4 | 3 of 5 | 205; 132; 117; 106; 0 | 475; 821; 1,110; 940; 1,382 |
+| the port alone | 4 | 0 of 3 | 18; 379; 19 | 500; 762; 1,143 |
+| both | 4 | 0 of 6 | none | 1,285 to 1,413 |
+| 6bd8f80c | 6 | 0 of 3 | 31; 353; 0 | 974; 434; 89 |
+| both | 6 | 0 of 3 | 0; 0; 145 | 1,288; 1,378; 970 |
+
+In the run with 145, one validator ticked only once a second, and so passed nothing on. The client whose trace I read was starved too, and saw its first receipt 0.3 s before the close.
+
+### A patience that outlasted the close
+
+`RehearsalTest`'s two sitting liars also cost bids on four busy cores. A client that had just waited 3 s for a receipt allowed the next one 4.5 s, whatever time was left.
+Now a wave is late after half of the time left, or after a second if that is longer. So a cluster whose receipts take under 0.6 s gets no more copies than before.
+Three runs had passed over 70, 35 and 18 bids, and two with the limit passed over 30 and 10. That is within the noise, and the change rests on its case in `SlowSitterTest`.
+Holding the gaps of an outage to a second as well gave 29 and 0, and was dropped. A liar that names all the others as laggards still draws a slow client's next bids.
+
 ## Options that were not built
 
 | option | why not |
@@ -112,5 +145,5 @@ There is one rule: an entry keeps its place until it is in a batch, and the olde
 
 ## Tests
 
-`OldestFirstTest`, `OverloadTest`, `SlowClusterTest` and `ClientPolicyTest.anOverloadCostsOnlyTheLatestBids`. The tests that expected `busy` from a stalled or swamped lane now expect it to propose nothing.
+`OldestFirstTest`, `ArrivalOrderTest`, `InboxTest`, `OverloadTest`, `SlowClusterTest` and `ClientPolicyTest.anOverloadCostsOnlyTheLatestBids`. The tests that expected `busy` from a stalled or swamped lane now expect it to propose nothing.
 `EntryQueueTest` went with the two waits that it held apart.

@@ -75,3 +75,25 @@ Four rehearsals started at once on a machine with a load average of 120 all coll
 each generator ran out of files. A client whose own thread is behind sees every validator as late, and dials more of them. It
 now gives no verdict when its timer fires late, and waits 1.5 s before a third copy or one that needs a handshake, unless the
 close is nearer (c32effb). That starved case was not run again.
+
+## Four times the day
+
+The rush reaches 212,000 bids a second. These are single runs on 21 machines of four cores. The last two followed each other on the same processes.
+
+| | 6bd8f80c, AVX-512 | 04dc35e3, AVX2, first day | second day |
+| --- | --- | --- | --- |
+| missed; passed over | 32,513; 55 | 452,785; 7 | 337,723; 0 |
+| rush wait, ms | 3,670 | 4,366 | 3,443 |
+| the median validator from 3 to 1 s before the close: computing; kernel | 1.69; 1.28 | 2.18; 1.31 | 2.54; 0.85 |
+
+The target of none missed is far off. With AVX-512 a median receipt took 200 ms at 90,000 a second, 330 at 140,000 and 660 at 180,000.
+
+- **A first day pays for its heap.** The warm-up touches 2.4 GB, and the process reached 8. The kernel's time beyond the tunnel's was 0.1 core until 80 s before the close, and 0.65 in the last second. On the second day the kernel took 0.45 core less.
+  A larger reserve would exhaust a machine that runs several shards, so it stays. A reserve that follows the auction's size was not built.
+- **The core thread has no slack.** It ran for 0.47 of the last seconds and waited for a core for 0.27, besides the collector's pauses. Five local validators at 24,000 a second spent about 29 µs there on each entry of their own lanes, and 1.4 µs on each of another's.
+  The profile is flat: 8 µs to hash and find an entry, 7 to admit it, 5 for the batch, 4 to check it and 4 for the receipt. Hashing at the port would save about 3, and was not built.
+- **With AVX2 the checks of signatures fill the cores.** The two pools that do them and the shares took 1.5 to 1.8 cores.
+- **Receipts waited for the close's checks.** In the first run 1% of the last second's receipts took 3.5 s, and came when the cut's batches had been checked. A request is answered whole, so one that the close splits keeps its receipts until its other entries can be called late.
+  That is from reading the code. Since aadd6600 such a request is answered 100 ms after the cut, with the rest pending. The later runs were on other machines, so its gain is not measured.
+
+The collector also grows the heap whenever its pauses take a large part of the time, which is in the rush. On a real day one validator's went from 4,848 to 5,232 MB around the close, with only 3,323 in use. `-XX:GCTimeRatio=1` should prevent that, and was not tried.

@@ -52,7 +52,10 @@ More were missed in all, nearly all from the last 4 s. The outage lasted about 1
 
 That case was run again with every dial timed, on four shared cores. Even a *refused* connection took 1.3 to 2.9 s, and handshakes took up to 10 s, the same at all four validators, restarted or not.
 So those clients waited for the load generator's own event loops, and the case says little about the cluster. It missed 7 at b7aea572, and 816 and 1,968 at 6d173da5 and just after, with 5, 202 and 202 passed over.
-The last run logged its dials. Whether that difference is the machine's is not known.
+The last run logged its dials.
+
+That difference was not the code's. Played in turn on a far busier machine, b7aea572 passed over 10,910 and 10,671 bids, and 2375fc73 7,509 and 4,781. A third run of a later build, which logged each bid's steps, passed over 11,730.
+Its clients took 4 to 10 s to notice that a dial over the loopback had failed, so the case still measures the generator. It has not been played with the load on cores of its own.
 
 ## What is left
 
