@@ -176,6 +176,7 @@ While such a cluster holds one of its bids, it dials none from 2 s before the cl
 
 If nobody answers, the client assumes an outage and asks one validator at a time, so that its copies do not add to the load. In the last 6 s it has one of them [keep the bid's place](../docs/architecture.md#an-overload). It gives up 3 s after the close, or 9 s if a validator holds the bid.
 
+From 15 s before a close, one validator's receipts end a lookup of other machines' entries.
 A read stops turning to further validators once 6 more replies are arriving than it needs. Most commands give a read 30 s, which begin anew while such replies are arriving.
 Honest validators differ about the deposits held while bids arrive, so the client gives a figure that 7 say is not too high and, if enough answer, 7 say is not too low.
 
