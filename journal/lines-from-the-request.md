@@ -97,12 +97,6 @@ A void bid is past once you have given anything for its line, its lot or your bo
 
 ### Slips
 
-| slip | allowed by |
-| --- | --- |
-| a new bid, or `bid again`, while the folder cannot read a cancelled listing of the auction | `--allow unread` |
-| a row whose line has lost a bid that the folder cannot read, so that it cannot tell whether the row is stale | `--allow unread` |
-| a bid that needs more funds, while the folder lacks the key to read your exposure in another auction | `--allow unread` |
-
 If a new bid from another machine turns up beside yours while your command runs, the command says so and exits with 1.
 
 ### Names, and new bids
