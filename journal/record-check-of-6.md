@@ -112,3 +112,11 @@ The first was starved, and had only 239 receipts. The other promises held in bot
 So the three earlier failures measured the machine: the promise counts from when validators reach each other, which came under 20 s before each result. The check keeps the stricter count.
 
 On 101b31be seed 5 passed too, with 4,781 receipts and its result 4.4 s after the close, and [its schedule has had its second reading](changed-tests.md#a-fourth-reader). Seed 3 on four cores had no breach, but only 194 receipts.
+
+## The upgrade from 5.0.0
+
+Four validators of f29b217f ran as eight processes in two shards, and settled one auction. With two more open, one of them by the megawatt under a credit limit, all eight were killed, and 0509ad1e started on their disks and the three traders' folders.
+Balances and held deposits were the same, and 5.0.0's command was refused with its remedy. A repeated file placed nothing twice, a replacement and a withdrawal of old bids counted, and an old tie kept its order.
+All three auctions passed a chained audit, and a receipt from 5.0.0 was `COUNTED`.
+
+The fixtures of 6.0.0 were written at 64d07289. They have no added shard, moved process or spare, since those would keep their ports in the log or the store.
