@@ -121,3 +121,6 @@ The feature `sudden_close` leaves those steps out. Of its first 4,000 histories,
 | `place; set; revoke; close; other list` | The bid is listed as void and not as withdrawn, with exit code 1. A revoked member's row does not say whether its set was whole | marked in `CautiousAnswersTest` |
 
 The first form of that fix gave such a commit no rank, and six of the same 4,000 then crashed in `bid list`. With the second, only the last history above fails.
+
+With all that, on the product of e2b4cf08, **one of 20,000 new histories failed,** from the seed 7,000,000 and so on: `place DE 20x60 peak; revoke; withdraw DE peak; suspend; list`. The suspension voids the withdrawal, so the list shows the void bid again and exits with 1. It is marked.
+Each search has found another rare shape, so a further one may too. In all of them, what stood was what the trader had asked for.

@@ -99,6 +99,20 @@ class CautiousAnswersTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "its withdrawal is void too, and on the new key's line",
+            withExceptions = AssertionError.class)
+    void aVoidStepThatWasWithdrawnStaysPastAfterASuspension() {
+        check("""
+                main> place DE 20x60 peak
+                revoke
+                main java> withdraw DE peak
+                suspend
+                main> list
+                """);
+    }
+
+    @Test
     void aKeyFileThatIsDamagedDuringABookGivesExitCodeThree() {
         check("""
                 other java> withdraw DE 20x60
