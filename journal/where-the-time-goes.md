@@ -283,3 +283,8 @@ Tracing was on at the load hosts, and the validators logged their compilations.
 - **Every miss of the calm day was due within 400 ms of the close,** when receipts take longer than that on these cores.
 - **A growing heap does cost the first large day** about 0.35 core of kernel time and 0.15 of collection. The second day still missed 338,000, so that is not what stands between these cores and the fourfold day.
   They are full from 10 s before the close, and then have 25 core-seconds of shares left.
+
+## The tenth question
+
+What does the finished release give? That takes three calm real days and three with 7 silent, in turn. And on the bare days, how does it compare with 5.0.0 when the two alternate on the same machines and rows:
+three times calm, three times with 7 silent, and once each with lost packets, large books and four times the bids? Four groups of machines run side by side, so only figures within a group compare.
