@@ -25,7 +25,7 @@ The kernel and its tunnel took 1.1, the core thread 0.27, the compilers 0.24 and
 
 ## Shares nearer to the close
 
-A share is wasted if a later bid links to its head, so chunks wait. The old rule had them wait for 80% of the time until 5 s before the close. A chunk now waits for that or for 30% of the time until 1 s before it, whichever is longer.
+A share is wasted if a later bid links to its head, so chunks wait. The old rule had them wait for 80% of the time until 5 s before the close. A chunk then waited for that or for 30% of the time until 1 s before it, whichever is longer.
 A validator begins on the chunks that it will be asked for, an opener tries at most two quorums for a chunk while the auction closes, and share work goes on when validators are gone.
 
 The rule was chosen by replaying the standard day's arrivals against a queue, with each chunk's fixed cost counted as 60 heads. Each cell has the shares made and those left at the close, in thousands.
@@ -37,6 +37,82 @@ The rule was chosen by replaying the standard day's arrivals against a queue, wi
 | chosen | 134, 45.0 | 151, 31.8 | 160, 25.7 | 170, 17.4 |
 
 The second row was tried first. It is worse than the old rule on machines with less than a core to spare, and the chosen one is still slightly worse on the fullest.
+
+### The morning's shares, by 12 s before the close
+
+Under that rule every chunk from 15 to 7 s before the close fell due between 7 and 5 s before it, just as the cores filled. The 80% now count until 12 s before the close, on every machine, and the rule that moved this for slow ones is gone.
+`CloseSpeed` played the last 35 s of three real days with each rule, with `-XX:UseAVX=2 -Dslowness=2 -Dreceipt=250`, on a busy host.
+
+| at the median validator | until 5 s before | until 12 s before |
+| --- | --- | --- |
+| shares made before the close, thousands | 49.2, 43.1, 47.9 | 63.9, 56.8, 61.6 |
+| shares made after it | 43.7, 39.7, 39.6 | 38.5, 39.8, 36.1 |
+| results, ms | 4,419, 3,852, 4,141 | 3,785, 3,929, 3,846 |
+
+So it saves about 7% after the close, and one of the three pairs showed nothing. I had expected 30%. The price is 10 to 17% more shares in all, made while cores are idle.
+With seven gone and one survivor at a third of the speed, it gained nothing: 5,441 and 6,074 ms before, and 6,187 and 5,957 after. A third pair was lost to a fault in the benchmark.
+
+## The real day's heads
+
+Replaying a real day's 1.5 million rows gives these heads. Cold commands send no links, and have 30,000 of them, but only 2,700 in the last 3 s.
+
+| receipts take | in all | the last 10 s | 5 s | 3 s | 1 s |
+| --- | --- | --- | --- | --- | --- |
+| no time | 68,000 | 39,800 | 33,100 | 27,500 | 15,700 |
+| 130 ms | 114,000 | 53,400 | 45,500 | 38,600 | 23,600 |
+| 400 ms | 132,000 | 69,300 | 60,200 | 52,100 | 33,600 |
+| 130 ms, if a bid could carry two links | 103,000 | 46,100 | 39,400 | 33,700 | 21,300 |
+
+26,000 accounts bid in the last 3 s, and a bid can link only to one that has its receipt. So **about 57,000 heads are combined after the close** where the last seconds leave 0.4 of a core, and 40,000 on the quickest machines.
+In a replay against a queue, none of 20 other rules for the wait left over 3% fewer than the present kind. Little is done twice: of the heads combined after the close, a member makes a share for about two in three, which is its part.
+
+A flight recording of `CloseSpeed` around the close, with AVX2, divides the processor time as follows. It had 415,000 entries, so a whole day has 3.6 times as much of the last two rows.
+
+| step | who does it | % |
+| --- | --- | --- |
+| check the heads' ciphertexts | 14 | 23 |
+| multiply them by the key share | 14 | 22 |
+| fold and confirm | 14 | 14, of which 2 decode u a second time |
+| combine | 1 | 5 |
+| verify the combination | 21 | 4 |
+| compute the keys, and check them | 1 and 6 | 3 and 7 |
+| follow the links | 21 | 3 |
+| rank, hash and fill the rows | 21 | 8 |
+
+**The roofline.** With AVX2, 57,000 heads at the first table's costs take each of 21 validators 1.4 core-seconds, and each of 14 takes 2.0. Keys add 0.3 or 0.4, and links and rows about 1.2.
+On three cores, after a cut at 0.3 or 0.5 s of which the shares can use about half, and with 0.2 s of trips, that is about 1.3 s calm and 1.7 s with seven gone. The separate machines with AVX2 took about twice as long for each step.
+So the targets need fewer heads or quicker cores, and no schedule reaches them there.
+
+## The slowest survivor
+
+With seven gone, every chunk needs all 14. Two real days with AVX-512 at 6bd8f80c had their shares combined after 2.9 and 2.6 s, and I had taken that for everyone's arithmetic. The threads' samples showed otherwise.
+Most survivors had 2 to 3 idle cores from about 1.7 s on. One had lost 1 to 1.5 cores to other tenants, and these were its threads 1.5 to 1.8 s after the second day's close:
+
+| threads | niceness | cores that they got | threads waiting for one |
+| --- | --- | --- | --- |
+| shares | 3 | 0.74 | 2.8 |
+| hashing the rows | 10 | 1.06 | 2.3 |
+
+Niceness orders the threads on one core. The likely cause is that the kernel balances by weight, and so gathers the light ones on a core of their own.
+Until the shard is held, rows are now hashed only on cores that `SpareCores` finds idle. A validator that its peers have lately named as lagging also puts off the ranking, and both until it has the amounts. The result needs only 11 validators' rows.
+
+**No run has shown that this brings the result sooner.** `LOOPS=3 WARM=25 benchmarks/slow-survivor.sh --scale 0.5 --seconds 40 --seed 5713` ran three times without the two changes (01fddf13, 04dc35e3) and with them, in turn, on 32 cores.
+
+| ms after the close | without | with |
+| --- | --- | --- |
+| the shares are combined | 2,437, 3,701, 2,390 | 2,124, 3,132, 3,597 |
+| the result is served | 3,262, 4,532, 3,054 | 3,157, 4,097, 4,708 |
+
+The runs differ by more than the change could give, and two of each three missed bids once the loops began. The test was also badly chosen: of four validators the majority is all three survivors, so the result waits for the slow one's rows too, which then cost 0.1 to 0.45 s after the shares.
+It stays on the strength of the threads' samples. Two real days on 21 machines with AVX2, at 04dc35e3, had results after 3.4 s calm and 6.6 s with seven silent. Earlier days on other such machines took 3.3, and 5.3 to 5.9.
+Those two days had no one survivor for which the rest waited long, and every core was busy. With the rows waiting, three threads for shares left 0.1 to 0.6 of a core idle, so shares may now have every worker after the close. That was not timed by itself.
+
+Those days had 174,000 heads, about 50,000 more than the replay, and where the rest come from is not traced. 56,000 and 68,000 were combined after the close, as the model had said.
+With seven silent, the traders' connections and waits took about two of a survivor's cores for the first 2.2 s, and 1.3 when their polls were renewed at 4.4 s.
+
+Asking again for a stale chunk's shares was counted once in `CloseSpeed`, with seven gone: 48,500 shares after the close with it and 55,300 without, and results after 2,135 and 2,242 ms.
+
+On the starved machine of the earlier day the compilers took 0.6 core-seconds before the shares were combined, and the collector 0.3. At the others, the traders' waits for their awards took about 0.9 in the first 1.1 s.
 
 ## Cheaper checks
 
@@ -51,6 +127,8 @@ The second row was tried first. It is worse than the old rule on machines with l
 | --- | --- | --- |
 | calm | 2,387, 2,133, 2,000 | 2,395, 1,932, 1,893 |
 | seven gone | 3,951, 3,295, 3,325 | 3,165, 2,474, 2,606 |
+
+A sum now keeps its saved points in the field's own form (d2a7e18f). Converting them was about 3% of the recording's samples. The gain was too small to time on a busy host.
 
 ## Seconding
 
@@ -77,6 +155,9 @@ On 21 separate machines and a calm real day, 90% of the 40,000 accounts had thei
 It ran three validators with a quorum of two, which has no witnesses, so key checks first ran at the real close. It now runs four, stops one, and has books, megawatts, credit limits, late bids, false links and readers of awards.
 In flight recordings of seven validators, deoptimisations in the 1.5 s after the close fell from 72 to 11, and classes loaded from 53 to 3. The warm-up took 63 s instead of 43 on a busy machine.
 On separate machines the compiler still used 0.17 to 0.47 of a core after the close.
+
+The compiler's log of four validators showed what was still thrown away at a close. The JDK's sort takes new paths for a large lot, so the rows now use the project's merge sort, and the practice gives `OpenedHeads` the kind of list that a real close has.
+Those two were thrown away in four and three of the validators before, and in none after. Hashing the pages took 530 to 1,000 ms before and 530 to 1,100 after, which is noise. Testing a plaintext with one branch was no cure for the third case, and was reverted.
 
 ## The tree of winners
 
@@ -116,5 +197,10 @@ Each process then logs when it reached each of these steps, in ms after the clos
 | lay bids out by account, so that links are read in order | It saves about 0.12 core-seconds. |
 | wait for vouchers until the cut | It saves about 0.09 core-seconds. |
 | predict which heads will stay heads | It saves about a tenth of the shares. |
+| a second link in each bid | It saves an eighth of the last seconds' heads, and changes the entry's form. |
+| only the first of a ciphertext's two equations | It saves a ninth of the close, and the scheme would lose its published proof. |
+| a short x_j + z_j, which a validator is free to choose | Once z_j is public, the key share would be as short. |
+| keep u decoded between the share and the fold | It saves 2%, for up to 100 MB on a day without links. |
+| a late spare makes shares on seven peers' word of the heads | It would spare the filing, and changes what a member vouches for. |
 | a limit on bids without links | Timely bids would miss, as [before](full-heaps.md). `SwampedOpeningTest` still fails. |
 | spare a chunk the second round after a late bar | A barred bid must never open. The round costs about 7 µs for each head that it covers: one core-second on a standard day, and ten without links. `LateBarTest` still fails. |
