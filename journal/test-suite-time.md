@@ -82,3 +82,5 @@ These failed by chance on busy machines:
 | the spread of a burst in `BiddingTest` | Two validators answered it all before the other handshakes ended | the same bound, in simulated time in `BerthTest` |
 
 The first four causes come from reading, and were not provoked again. `RehearsalTest`'s day with two sitters needs more than four busy cores for its seven cold validators: there 6bd8f80c passed over 211 and 169 bids, and 89dc48f5 68, 38 and none, though that run missed four.
+
+On this schedule a0b84c4b passed in 1,469 s on 32 cores, so the target of 12 minutes is still missed. Its stages took 352 s (`sim`, with 5,269 s of CPU), 270 s (the rehearsals), about 490 s (`HistoriesTest` and the parts after it) and 307 s (the web).
