@@ -96,4 +96,4 @@ The target of none missed is far off. With AVX-512 a median receipt took 200 ms 
 - **Receipts waited for the close's checks.** In the first run 1% of the last second's receipts took 3.5 s, and came when the cut's batches had been checked. A request is answered whole, so one that the close splits keeps its receipts until its other entries can be called late.
   That is from reading the code. Since aadd6600 such a request is answered 100 ms after the cut, with the rest pending. The later runs were on other machines, so its gain is not measured.
 
-The collector also grows the heap whenever its pauses take a large part of the time, which is in the rush. On a real day one validator's went from 4,848 to 5,232 MB around the close, with only 3,323 in use. `-XX:GCTimeRatio=1` should prevent that, and was not tried.
+The collector also grows the heap whenever its pauses take a large part of the time, which is in the rush. On a real day one validator's went from 4,848 to 5,232 MB, 4 s after the close, with only 3,323 in use. `-XX:GCTimeRatio=1` should prevent that, and was not tried.

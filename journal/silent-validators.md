@@ -48,7 +48,7 @@ One day of each kind at 04dc35e3, with all of the above and much else. These mac
 Neither of these two changes has been measured on a whole day.
 
 **The calm day's misses seem to be one validator's.** All 100 bids from between 400 and 250 ms before the close that had no answer until 300 ms after it had gone to validator 5. It had a collection and then 85 ms of work on the JVM's own thread, in the kernel by the look of it.
-Another validator's log shows its heap growing in that second. Its notices told of 400 to 520 ms, but a client copies only after 280. A standby would have covered those bids, and [the peak has none](standbys.md#on-separate-machines), since it is short of packets.
+I guessed that its heap had grown. The one log that was kept, another validator's, shows growth only 4 s after the close. Its notices told of 400 to 520 ms, but a client copies only after 280. A standby would have covered those bids, and [the peak has none](standbys.md#on-separate-machines), since it is short of packets.
 
 | not built | why |
 | --- | --- |

@@ -279,7 +279,7 @@ Tracing was on at the load hosts, and the validators logged their compilations.
 | the last second: computing; kernel; stolen; idle | 2.05; 1.21; 0.13; 0.59 | 2.02; 1.21; 0.22; 0.55 | 2.00; 1.19; 0.08; 0.55 | 2.42; 0.85; 0.10; 0.53 |
 | until the shares are combined | 2.62; 0.80; 0.20; 0.34 | 2.50; 0.90; 0.18; 0.44 | 2.93; 0.63; 0.05; 0.38 | 3.06; 0.45; 0.05; 0.39 |
 
-- **The long waits for awards are gone.** With 7 silent the last came 1.3 s after the result.
+- **With 7 silent the last awards came 1.3 s after the result.** I took the long waits for gone, and the next run showed that they are only rarer.
 - **Every miss of the calm day was due within 400 ms of the close,** when receipts take longer than that on these cores.
 - **A growing heap does cost the first large day** about 0.35 core of kernel time and 0.15 of collection. The second day still missed 338,000, so that is not what stands between these cores and the fourfold day.
   They are full from 10 s before the close, and then have 25 core-seconds of shares left.
@@ -288,3 +288,32 @@ Tracing was on at the load hosts, and the validators logged their compilations.
 
 What does the finished release give? That takes three calm real days and three with 7 silent, in turn. And on the bare days, how does it compare with 5.0.0 when the two alternate on the same machines and rows:
 three times calm, three times with 7 silent, and once each with lost packets, large books and four times the bids? Four groups of machines run side by side, so only figures within a group compare.
+
+[Performance](../docs/performance.md) has the figures, at a0b84c4b. Each group was a mixture, in which 3 or 4 validators had AVX-512, and no validator lost much time to other tenants but one, once.
+These are the times at which 90% of the validators, or of the survivors, had finished each phase, in ms after the close. The logs keep only their ends, so the real days are the fifth and the fourth, and the latter has 13 of its 14.
+
+| day | cut logged | batches checked | shares combined | heads open | result | the last second: computing; kernel; stolen; idle | the same until the shares are combined |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| real, calm | 242 | 397 | 1,367 | 1,900 | 2,095 | 2.31; 1.06; 0.04; 0.56 | 2.54; 0.90; 0.34; 0.22 |
+| real, 7 silent | 444 | 744 | 3,131 | 3,766 | 3,945 | 2.07; 1.20; 0.13; 0.60 | 2.42; 0.74; 0.24; 0.49 |
+| calm, 5.0.0 | 241 | 504 | 2,626 | 3,231 | 3,449 | 2.03; 1.32; 0.16; 0.48 | 2.34; 1.05; 0.37; 0.25 |
+| calm, 6.0.0 | 225 | 380 | 1,217 | 1,797 | 1,986 | 2.26; 1.09; 0.05; 0.60 | 2.90; 0.59; 0.17; 0.27 |
+| 7 silent, 5.0.0 | 491 | 1,652 | 5,407 | 6,145 | 6,404 | 1.90; 1.41; 0.35; 0.33 | 2.14; 0.90; 0.27; 0.73 |
+| 7 silent, 6.0.0 | 360 | 531 | 2,224 | 2,976 | 3,148 | 2.09; 1.12; 0.08; 0.61 | 2.43; 0.54; 0.13; 0.87 |
+| books, 5.0.0 | 231 | 266 | 391 | 1,907 | 3,770 | 1.37; 0.59; 0.00; 2.02 | 2.79; 0.52; 0.00; 0.68 |
+| books, 6.0.0 | 211 | 236 | 342 | 715 | 1,090 | 1.03; 0.56; 0.00; 2.41 | 2.23; 0.43; 0.00; 1.31 |
+| fourfold, 5.0.0 | 361 | 3,918 | 10,381 | 11,939 | 12,802 | 1.94; 1.47; 0.04; 0.43 | 2.88; 0.73; 0.07; 0.31 |
+| fourfold, 6.0.0 | 333 | 1,573 | 7,845 | 9,418 | 10,562 | 2.27; 1.14; 0.05; 0.47 | 3.07; 0.60; 0.08; 0.23 |
+
+The bare calm and silent rows are each release's first run. The limit for the results is [1.3 s calm and 1.7 s with 7 gone](the-close.md#the-real-days-heads).
+
+### What is left
+
+- **The gain over 5.0.0 is in the shares.** They end 1.4 s sooner on a calm day and 3.2 s sooner with 7 silent. From there to the result takes 0.8 to 1 s in both releases.
+- **The calm rush wait fell by only a fifth** at the median load host, from about 300 to 240 ms. The median wait did not move, since it is ticks and round trips.
+- **A starved client may have got worse.** One load host lost 2.0 to 2.3 cores on three days, and missed 196 and 362 bids with 6.0.0 and 37 with 5.0.0. The fourth run showed the same, with 238 against 72.
+  Standbys and datagrams give a client more to do, but nothing was traced.
+- **The real day's zero is not all the product's.** These machines were quicker than the ninth run's, and had 8 more load hosts than the seventh's.
+- **Long waits for awards remain with 7 silent:** 2.3 s once, and 11 s on the last day, a few seconds after the silent validators had returned. Tracing was off.
+- **Rows that wait for idle cores were kept without a measured gain,** because these figures were taken with them. [The close](the-close.md#the-slowest-survivor) has the trial.
+- The restart at the close was not played on separate machines, and neither was a spare that has practised. The budget was spent.
