@@ -311,7 +311,7 @@ The bare calm and silent rows are each release's first run. The limit for the re
 
 - **The gain over 5.0.0 is in the shares.** They end 1.4 s sooner on a calm day and 3.2 s sooner with 7 silent. From there to the result takes 0.8 to 1 s in both releases.
 - **The calm rush wait fell by only a fifth** at the median load host, from about 300 to 240 ms. The median wait did not move, since it is ticks and round trips.
-- **A starved client may have got worse.** One load host lost 2.0 to 2.3 cores on three days, and missed 196 and 362 bids with 6.0.0 and 37 with 5.0.0. The fourth run showed the same, with 238 against 72.
+- **A starved client may have got worse.** One load host lost 2.0 to 2.3 cores on three days, and missed 196 and 362 bids with 6.0.0 and 37 with 5.0.0.
   Standbys and datagrams give a client more to do, but nothing was traced.
 - **The real day's zero is not all the product's.** These machines were quicker than the ninth run's, and had 8 more load hosts than the seventh's.
 - **Long waits for awards remain with 7 silent:** 2.3 s once, and 11 s on the last day, a few seconds after the silent validators had returned. Tracing was off.
