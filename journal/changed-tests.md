@@ -490,3 +490,11 @@ A model that wrote none of them read the changes to tests from 6bd8f80c to 8ace6
 | change | verdict |
 | --- | --- |
 | the suite runs two rehearsal classes at a time and not four, and the tests of secrecy apart from them | **A quieter machine, chosen after `SeveralDaysTest` failed.** No test's limits or days changed, and the product's turns on its core thread were mended too. [The suite's journal](test-suite-time.md#the-suite-starved-its-own-rehearsals) has the cause |
+
+## Two machines of one validator, and the vote clock
+
+Seed 4304258 at a0b84c4b broke `ranks-follow-time`, and the fault was the check's. A machine that was said to be gone restarted beside its spare, at the same address, and took boot 3. The spare had boot 2, and no move could tell it so.
+Boot 3 signed a receipt, and 2 ms later boot 2 voted at a time 3.8 ms before that stamp. The check held a vote to every receipt of its validator, though this process had neither signed nor inherited that one.
+Such a vote is in no certificate of a later batch, by [argument B](spares.md#why-it-is-safe), which `one-process-counts` checks.
+
+The check now holds a vote to the receipts of its own boot and all earlier ones, and as before to every receipt from before its start. It excuses only a later boot's. The day itself is unchanged, and passes to its end.

@@ -89,7 +89,10 @@ final class AckWatch {
     private final List<Reach> attested = new ArrayList<>();
     private final Map<BatchId, Later> later = new HashMap<>();
     private final LatestStamp receipted = new LatestStamp();
-    private final Map<Integer, LatestStamp> receiptedBySigner = new HashMap<>();
+
+    /** By validator, and then by the boot that signed. */
+    private final Map<Integer, NavigableMap<Integer, LatestStamp>> receiptedBySigner = new HashMap<>();
+
     private final Map<Disk, List<Claim>> ackedWithReport = new HashMap<>();
     private @Nullable Reach logged;
 
@@ -181,24 +184,31 @@ final class AckWatch {
                 // After a receipt from the reports, too few can vote for any later batch to have a rank.
                 if (!withReport) {
                     receipted.raise(agenda.nowNs(), claim.stampNs());
-                    signers.forEach(signer -> receiptedBy(signer.validator()).raise(agenda.nowNs(), claim.stampNs()));
+                    signers.forEach(signer -> receiptedBy(signer.validator())
+                            .computeIfAbsent(signer.boots().of(signer.validator()), _ -> new LatestStamp())
+                            .raise(agenda.nowNs(), claim.stampNs()));
                 }
                 owe(claim);
             });
         }
     }
 
-    private LatestStamp receiptedBy(int validator) {
-        return receiptedBySigner.computeIfAbsent(validator, _ -> new LatestStamp());
+    private NavigableMap<Integer, LatestStamp> receiptedBy(int validator) {
+        return receiptedBySigner.computeIfAbsent(validator, _ -> new TreeMap<>());
     }
 
     /**
      * Ranks follow time because a receipt's signers all vote after its stamp from then on, whatever becomes of their
-     * disks and clocks. So does any process that starts later, since it hears from one of them.
+     * disks and clocks. So does any process that starts later, since it hears from one of them. An earlier boot that runs on
+     * beside the signer knows nothing of that receipt, and its votes for later batches count in no certificate.
      */
     private void requireClockKept(Machine voter, Votes votes) {
-        long stampNs = Math.max(
-                receiptedBy(votes.validator()).before(voter.decidedAtNs()), receipted.before(voter.startedAtNs()));
+        int boot = votes.boots().of(votes.validator());
+        // A superseded process signs as boot 0, whichever it was.
+        long stampNs =
+                receiptedBy(votes.validator()).headMap(boot == 0 ? Integer.MAX_VALUE : boot, true).values().stream()
+                        .mapToLong(signed -> signed.before(voter.decidedAtNs()))
+                        .reduce(receipted.before(voter.startedAtNs()), Math::max);
         RANKS_FOLLOW_TIME.require(
                 votes.timeNs() > Math.min(stampNs, sale.listing().closeNs() - 2),
                 () -> voter + " voted " + (stampNs - votes.timeNs())
