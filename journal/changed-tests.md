@@ -498,3 +498,5 @@ Boot 3 signed a receipt, and 2 ms later boot 2 voted at a time 3.8 ms before tha
 Such a vote is in no certificate of a later batch, by [argument B](spares.md#why-it-is-safe), which `one-process-counts` checks.
 
 The check now holds a vote to the receipts of its own boot and all earlier ones, and as before to every receipt from before its start. It excuses only a later boot's. The day itself is unchanged, and passes to its end.
+
+A second model read that change. It is **looser after a failure, and no wider than its cause.** A process is still held to every receipt from before its start, and the checks that a later batch ranks later and that one process counts are unchanged.

@@ -124,3 +124,6 @@ The first form of that fix gave such a commit no rank, and six of the same 4,000
 
 With all that, on the product of e2b4cf08, **one of 20,000 new histories failed,** from the seed 7,000,000 and so on: `place DE 20x60 peak; revoke; withdraw DE peak; suspend; list`. The suspension voids the withdrawal, so the list shows the void bid again and exits with 1. It is marked.
 Each search has found another rare shape, so a further one may too. In all of them, what stood was what the trader had asked for.
+
+On f783021e, 1,200 of each of the four sets and of `all,sudden_close` ran from the seed 8,000,000 and so on. One failed: `place DE 52x92; withdraw DE 52x92; stalled_entries withdraw DE 52x92; other place DE 49x89 peak`.
+The repeated withdrawal exits with 1, and truly names the other machine's new bid on its lot. The model allows that warning only to commands that place a bid. Neither was changed, and it has no test.

@@ -120,3 +120,37 @@ Balances and held deposits were the same, and 5.0.0's command was refused with i
 All three auctions passed a chained audit, and a receipt from 5.0.0 was `COUNTED`.
 
 The fixtures of 6.0.0 were written at 64d07289. They have no added shard, moved process or spare, since those would keep their ports in the log or the store.
+
+## After the last fixes
+
+Seeds 0 to 7 ran once each on f783021e, two at a time on 32 cores, at a load of 85 to 110. **None had a breach,** in 27,180 calls with 32,894 receipts.
+
+| seed | at the close | takeover | calls | receipts | result after the quorum |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 2 killed | | 2,767 | 3,303 | 7.9 s |
+| 1 | 3 paused | | 2,151 | 2,670 | 2.1 s |
+| 2 | all killed | | 3,309 | 4,120 | 16.4 s |
+| 3 | a split | | 3,565 | 4,366 | 0.9 s |
+| 4 | 2 killed | said to be gone | 4,904 | 5,105 | 2.4 s |
+| 5 | 3 paused | fenced | 3,716 | 4,804 | 4.3 s |
+| 6 | all killed | handed over | 3,751 | 4,797 | 20.1 s |
+| 7 | a split | said to be gone, near the close | 3,017 | 3,729 | 2.6 s |
+
+In seed 0 one of the five survivors had been wiped, and began to vote under a second before the close. It had the cut's batches only after 6 s.
+
+| the brief or the manual promises | in these days |
+| --- | --- |
+| an acknowledged bid is revealed exactly once, despite crashes, and a refused one never counts | held |
+| fewer than a quorum cannot read a bid or a reserve | not shown by a record. `SecrecyTest` has it |
+| bids open together, and with no quorum stay sealed | no result came before a lost quorum's return. What an observer could compute, and the deposits held meanwhile, are not recorded |
+| every reader has the same winner, with ties to the earliest | held, at all seven validators and in the audit |
+| late bids are refused | held |
+| invalid bids are excluded and refunded | charges and freed deposits held, with three `unfunded` rows. Real clients send no bad signature and no bid above its deposit |
+| results come within 30 s of a quorum | held |
+| the latest instruction stands, lists are true, and a book counts whole | held |
+| a suspension voids the account's bids | held. No day revokes a key |
+
+These days have 7 validators, one shard and one clock, and no liars, postponement or credit limit.
+
+On the same build, four real validators carried a postponement that reversed a border, after which `bid again` left that bid out. With one validator stopped and 1.6 million datagrams from a stranger in 8 s, three cold puts were saved in 0.9 to 1.1 s each.
+A folder that first read the new listing after its settlement listed the book's outcome with exit code 0, and the audit passed.

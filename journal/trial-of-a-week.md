@@ -58,5 +58,5 @@ Another model tester ran the tarball of c3b40f26 on four validators, set up by t
 **One wrong bid.** A postponement kept a lot's name and reversed its border. `bid again` placed the old price there and exited with 0, and neither it nor `bid list` said anything.
 Only a lot's kind and minutes were compared. A changed border, EIC or start now voids the bid too, in `WithdrawLotsTest`. Stopping at a slip was the other choice, but a void bid needs no new rule, and the trader sends its file again.
 
-The seven scripts of 5.0.0's wrong answers, and their controls, all exited with 0 on 6bd8f80c, unchanged and at the first try. The other wrong answers have histories in the oracle or tests of the page, and no script.
+The seven scripts of 5.0.0's wrong answers, and their controls, all exited with 0 on 6bd8f80c and again on f783021e, unchanged and at the first try. The other wrong answers have histories in the oracle or tests of the page, and no script.
 Ten times the standard day's bids was not timed for any command. Ten times its accounts, lots or points was, in each command's entry.
