@@ -252,3 +252,9 @@ Two parts of the rules of sets still have no planted bug. The cast makes one ent
 And the client's wait for every member's receipt is in code that the simulator does not run, so it is left to the histories in `books.txt`.
 
 Seeds 84000001 to 84020000 all passed: the first 18,000 on aa9cca7f, and the last 2,000 on be663242 with these checks.
+
+## The last days of 6.0.0
+
+Seeds 4300000 to 4319999 ran at a0b84c4b, and all but two passed. On 4304258 and 4316747 a machine that was said to be gone ran on beside its spare, and `ranks-follow-time` held one's vote to the other's receipt.
+The first was traced to [a fault of that check](changed-tests.md#two-machines-of-one-validator-and-the-vote-clock), and both pass with the mended one. The product has not changed since.
+The simulator does not play datagrams, and never adds a removed shard again. A search with 26 threads grew to 73 GB, which its default heap allows, so these ran as thousands with `-Xmx14g`.
