@@ -32,7 +32,7 @@ export const Listing = record({
 export type Listing = Value<typeof Listing>;
 
 /** A set of rules, named for the release that brought it. Records leave out the first. */
-export const Edition = choice("v4", "v5", "v6");
+export const Edition = choice("v4", "v5", "v6", "v7");
 export type Edition = Value<typeof Edition>;
 
 /** The MW of the lot at a position in the listing. */

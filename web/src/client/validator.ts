@@ -30,7 +30,7 @@ export const WITHOUT_QUORUM = "gavel-without-quorum";
 export const TIMEOUT_MS = 15_000;
 const ROWS_PER_PAGE = 64;
 /** Names the newest rules that this client knows. */
-const EDITION = "edition=6";
+const EDITION = "edition=7";
 const NOT_YET = 204;
 const SERVER_ERROR = 500;
 const BUSY = 503;

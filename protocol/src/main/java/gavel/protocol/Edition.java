@@ -12,9 +12,11 @@ public enum Edition {
     /** A mark names a bid, and ends it on any line. */
     V5,
     /** Every entry has a line and a date, and none has a condition. A mark is only a label. */
-    V6;
+    V6,
+    /** Only the rules for the exchange's orders differ. */
+    V7;
 
-    public static final Edition NEWEST = V6;
+    public static final Edition NEWEST = V7;
 
     /** Reads a field that {@link #field} made. */
     public static Edition of(Optional<Edition> field) {

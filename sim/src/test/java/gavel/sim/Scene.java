@@ -133,7 +133,7 @@ enum Scene {
         Scale scale = new Scale(
                 Map.of(Threshold.CERTIFICATES_IN_A_MESSAGE, 1, Threshold.WORTH_VOUCHING, 1, Threshold.FAR_BEHIND, 1));
         Capacity capacity = new Capacity(seed, this == ROUGH_BOOKS || this == ROUGH_MARKS || this == REOPENED);
-        return new Stage(seed, size, plot, scale, capacity, this == ROUGH_MARKS ? Edition.V5 : Edition.V6);
+        return new Stage(seed, size, plot, scale, capacity, this == ROUGH_MARKS ? Edition.V5 : Edition.NEWEST);
     }
 
     private void act(Stage stage) {

@@ -30,7 +30,7 @@ class AdoptionTest {
     private final Market market = new Market(TestCluster.of(7, 5, 2, Edition.V4));
 
     @ParameterizedTest
-    @EnumSource(names = {"V4", "V5"})
+    @EnumSource(names = {"V4", "V5", "V6"})
     void aQuorumAdoptsTheNewestRulesAndThenSaysNoMore(Edition first) {
         LogNet net = new LogNet(TestCluster.of(7, 5, 2, first));
         net.kill(6, 0);
@@ -91,6 +91,8 @@ class AdoptionTest {
                         adoption(Edition.V5),
                         market.order(market.list("after")),
                         adoption(Edition.V6),
+                        market.order(market.list("later")),
+                        adoption(Edition.V7),
                         market.order(market.list("last")),
                         market.order(Market.enrol("alice", 1)),
                         market.close("before", 0),
@@ -100,13 +102,13 @@ class AdoptionTest {
         Ledger restored = new Ledger(market.cluster);
         restored.restore(Snapshot.of(ledger.snapshot().pages()));
         assertEachKeepsItsRules(restored);
-        assertThat(restored.wants(adoption(Edition.V6))).isFalse();
+        assertThat(restored.wants(adoption(Edition.V7))).isFalse();
         assertThat(restored.snapshot().pages())
                 .containsExactlyElementsOf(ledger.snapshot().pages());
     }
 
     @ParameterizedTest
-    @CsvSource({"V4, V5", "V4, V6", "V5, V6"})
+    @CsvSource({"V4, V5", "V4, V6", "V5, V6", "V4, V7", "V5, V7", "V6, V7"})
     void aSuccessorRefusesTheNewStateAsTheOldReleaseDoesUntilItHasTheRules(Edition old, Edition adopted) {
         Market next = market.with(market.next(1).cluster.roster().under(old));
         Ledger ledger = new Ledger(market.cluster);
@@ -125,9 +127,9 @@ class AdoptionTest {
     }
 
     private void assertEachKeepsItsRules(Ledger ledger) {
-        assertThat(List.of("before", "after", "last"))
+        assertThat(List.of("before", "after", "later", "last"))
                 .map(name -> AuctionInfo.of(ledger, market.id(name)).rules())
-                .containsExactly(Edition.V4, Edition.V5, Edition.V6);
+                .containsExactly(Edition.V4, Edition.V5, Edition.V6, Edition.V7);
     }
 
     private Outcome order(LogNet net, Instruction instruction) {

@@ -896,7 +896,7 @@ components:
     after: {name: after, in: query, description: An ended auction whose end the answer must include., schema: {$ref: "#/components/schemas/Digest"}}
     counted: {name: counted, in: query, description: "With 1, the answer waits until `held` has every entry that has a receipt.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
     recovering: {name: recovering, in: query, description: "With 1, a process that has not finished recovery answers from its stored log, with `gavel-without-quorum`.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
-    edition: {name: edition, in: query, description: "The newest rules that the client knows, such as 6 for `v6`. Any but the validator's own gets 426. It may be left out for a reply in JSON, except one with an account's entries.", schema: {type: integer}}
+    edition: {name: edition, in: query, description: "The newest rules that the client knows, such as 7 for `v7`. Any but the validator's own gets 426. It may be left out for a reply in JSON, except one with an account's entries.", schema: {type: integer}}
     waitMs: {name: waitMs, in: query, description: How long to wait for it., schema: {type: integer, minimum: 0, maximum: 10000, default: 0}}
   responses:
     NotYet:
@@ -1297,7 +1297,7 @@ components:
         signature: {$ref: "#/components/schemas/Signature"}
     Edition:
       type: string
-      enum: [v4, v5, v6]
+      enum: [v4, v5, v6, v7]
     Element:
       {type: string, pattern: '^[0-9a-f]{64}$'}
     Elements:

@@ -380,6 +380,7 @@ public final class Ledger {
                         orders.oldReferences().image()))
                 .filter(kept -> !kept.isEmpty());
         Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(
+                        adoptedAt(Edition.V7),
                         auctions.amendments(),
                         auctions.refunds(),
                         placements.image(),
@@ -430,6 +431,7 @@ public final class Ledger {
             v5.v6Height().ifPresent(at -> adopted.put(at, Edition.V6));
             orders.oldReferences().restore(v5.oldReferences());
         });
+        snapshot.v6().flatMap(Snapshot.V6::v7Height).ifPresent(at -> adopted.put(at, Edition.V7));
         exchangeKeys = snapshot.v6().flatMap(Snapshot.V6::keys).orElseGet(() -> ExchangeKeys.of(cluster.roster()));
         succession.restore(snapshot.predecessor(), snapshot.successor());
         succession.restoreNames(snapshot.inheritedNames().stream());

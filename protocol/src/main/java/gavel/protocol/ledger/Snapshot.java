@@ -79,15 +79,26 @@ public record Snapshot(
     /**
      * What the ledger keeps from {@link Edition#V6} on.
      *
+     * @param v7Height that of the block which adopted {@link Edition#V7}
      * @param keys empty while the roster's key is the only one
      */
     public record V6(
+            @Added Optional<Long> v7Height,
             List<Amendments> amendments,
             List<Refunds> refunds,
             List<Placements.Placed> placements,
             Optional<ExchangeKeys> keys) {
+        /** What a ledger must have reached to take it over. */
+        Edition edition() {
+            return v7Height.isPresent() ? Edition.V7 : Edition.V6;
+        }
+
         boolean isEmpty() {
-            return amendments.isEmpty() && refunds.isEmpty() && placements.isEmpty() && keys.isEmpty();
+            return v7Height.isEmpty()
+                    && amendments.isEmpty()
+                    && refunds.isEmpty()
+                    && placements.isEmpty()
+                    && keys.isEmpty();
         }
     }
 

@@ -130,7 +130,7 @@ final class Succession {
         }
         Snapshot state = decode(received);
         require(state.v5().map(Snapshot.V5::edition).map(rules::has).orElse(true));
-        require(state.v6().isEmpty() || rules.has(Edition.V6));
+        require(state.v6().map(Snapshot.V6::edition).map(rules::has).orElse(true));
         return takeOver.apply(state).and(() -> restore(Optional.of(previous.id()), Optional.empty()));
     }
 
