@@ -18,7 +18,7 @@ void main(String[] args) {
                             Optional.of(5_000),
                             15,
                             Optional.of(midnight.plusMinutes(lot % 100 * 15L).toString()),
-                            Optional.of("10YNORTH-------1>10YAREA-%08d".formatted(lot / 100)),
+                            Optional.of("10YNORTH-------T>10YAREA-%08d".formatted(lot / 100)),
                             Optional.empty())))
             .toList();
     List<String> accounts = IntStream.range(0, 40_000 * scale).mapToObj("11X%013d"::formatted).toList();
@@ -31,8 +31,8 @@ void main(String[] args) {
                     .distinct()
                     .limit(200)
                     .mapToObj(account -> new ResultDocuments.Share(accounts.get(account), lot.name(), 25, new Money(731))));
-    long bytes = new ResultDocuments(Digest.ZERO, new Listing("day", 1, lots), "11XVELTGRID----X")
-            .totalAllocation("11XVELTGRID----X", Map.of(), shares)
+    long bytes = new ResultDocuments(Digest.ZERO, new Listing("day", 1, lots), "11XVELTGRID----B")
+            .totalAllocation("11XVELTGRID----B", Map.of(), shares)
             .mapToLong(part -> part.length)
             .sum();
     IO.println("%,d awards: %,d MB in %.1f s".formatted(lots.size() * 200, bytes >> 20, (System.nanoTime() - startNs) / 1e9));

@@ -17,7 +17,7 @@ def series(number):
         for at in range(STEPS)
     )
     return f"""<Bid_TimeSeries><mRID>B{number}</mRID><auction.mRID>day</auction.mRID><businessType>A42</businessType>
-<in_Domain.mRID>10YAREA-{number % 20:08}</in_Domain.mRID><out_Domain.mRID>10YNORTH-------1</out_Domain.mRID>
+<in_Domain.mRID>10YAREA-{number % 20:08}</in_Domain.mRID><out_Domain.mRID>10YNORTH-------T</out_Domain.mRID>
 <quantity_Measurement_Unit.name>MAW</quantity_Measurement_Unit.name><currency_Unit.name>EUR</currency_Unit.name>
 <price_Measurement_Unit.name>MWH</price_Measurement_Unit.name><divisible>A01</divisible><blockBid>A02</blockBid>
 <Period><timeInterval>{TIME}</timeInterval><resolution>PT15M</resolution>{points}</Period></Bid_TimeSeries>"""
@@ -26,9 +26,9 @@ def series(number):
 def document(points):
     return f"""<Bid_MarketDocument xmlns="urn:iec62325.351:tc57wg16:451-3:biddocument:7:1">
 <mRID>D{points}</mRID><revisionNumber>1</revisionNumber><type>A24</type>
-<receiver_MarketParticipant.mRID>11XVELTGRID----X</receiver_MarketParticipant.mRID>
+<receiver_MarketParticipant.mRID>11XVELTGRID----B</receiver_MarketParticipant.mRID>
 <period.timeInterval>{TIME}</period.timeInterval>
-<subject_MarketParticipant.mRID>11XHYDRO-------X</subject_MarketParticipant.mRID>
+<subject_MarketParticipant.mRID>11XHYDRO-------N</subject_MarketParticipant.mRID>
 {"".join(map(series, range(points // STEPS)))}</Bid_MarketDocument>"""
 
 

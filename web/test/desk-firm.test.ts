@@ -73,7 +73,7 @@ test("each sets a border's book, and all see the curves and who did what", async
 });
 
 test("a bid document is sent, and its acknowledgement saved", async () => {
-  const [trader, exchange, from, to] = ["11XHYDRO-------X", "11XVELTGRID----X", "10YNORTH-------1", "10YSOUTH-------2"];
+  const [trader, exchange, from, to] = ["11XHYDRO-------N", "11XVELTGRID----B", "10YNORTH-------T", "10YSOUTH-------5"];
   const lots = market.file("lots.csv", [
     LOTS[0] ?? "",
     `${from}_${to}_20990301T2300Z_60,100,0.00,60,2099-03-01T23:00Z,${from}>${to}`,

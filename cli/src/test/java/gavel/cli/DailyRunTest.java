@@ -29,7 +29,7 @@ class DailyRunTest extends Market {
         namesAuction = false;
         Files.createDirectory(folder.resolve("inbox"));
         file("terms", "border,reserve,deposit\n*,1,1000\n");
-        file("parties", "account,eic\nloser,11XLOSER-------X\n");
+        file("parties", "account,eic\nloser,11XLOSER-------T\n");
         assertThat(troubles()).isEmpty();
 
         goTo(0, "07:00");
@@ -41,7 +41,7 @@ class DailyRunTest extends Market {
         arrives(0, ".xml", Papers.capacity(START, END, "A01", "PT60M", "1 60"));
         assertThat(troubles()).containsExactly("files_unheeded");
         ok("exchange amend %s %s", first, inbox(0, ".xml"));
-        String lot = "10YNORTH-------1_10YSOUTH-------2_20990301T2300Z_60";
+        String lot = "10YNORTH-------T_10YSOUTH-------5_20990301T2300Z_60";
         ok("bid place %s 9 --quantity 70 --auction %s", lot, first);
         ok("bid place %s 2 --quantity 5 --auction %s --account %s", lot, first, folder.resolve("loser"));
         assertThat(troubles()).isEmpty();

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DocumentReadingTest {
     private static final String START = "2099-03-01T23:00Z";
     private static final String END = "2099-03-01T23:45Z";
-    private static final String LOT = "10YNORTH-------1_10YSOUTH-------2_20990301T";
+    private static final String LOT = "10YNORTH-------T_10YSOUTH-------5_20990301T";
     private static final String CAPACITY = Papers.capacity(START, END, "A03", "PT15M", "1 100", "3 0");
     private static final String BIDS = Papers.bids(
             1,

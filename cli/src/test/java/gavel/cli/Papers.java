@@ -5,12 +5,12 @@ import java.util.stream.Stream;
 
 /** Documents as a grid operator or a back office would write them. */
 final class Papers {
-    static final String TRADER = "11XHYDRO-------X";
-    static final String EXCHANGE = "11XVELTGRID----X";
-    static final String BORDER = "10YNORTH-------1>10YSOUTH-------2";
+    static final String TRADER = "11XHYDRO-------N";
+    static final String EXCHANGE = "11XVELTGRID----B";
+    static final String BORDER = "10YNORTH-------T>10YSOUTH-------5";
 
     private static final String AREAS =
-            "<in_Domain.mRID codingScheme=\"A01\">10YSOUTH-------2</in_Domain.mRID><out_Domain.mRID codingScheme=\"A01\">10YNORTH-------1</out_Domain.mRID>";
+            "<in_Domain.mRID codingScheme=\"A01\">10YSOUTH-------5</in_Domain.mRID><out_Domain.mRID codingScheme=\"A01\">10YNORTH-------T</out_Domain.mRID>";
 
     private Papers() {}
 

@@ -145,7 +145,7 @@ class StaleAnswersTest {
                 "exchange place @next.json",
                 "exchange amend other @offers.csv",
                 "exchange curtail other @offers.csv",
-                "exchange documents --eic 11XVELTGRID----X --out @papers",
+                "exchange documents --eic 11XVELTGRID----B --out @papers",
                 "exchange suspend NAME",
                 "audit export NAME --out @export --key " + cluster.folder().exchangeKeyFile());
         List<String> onlyOrdering = List.of(

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
         description =
                 "Write an auction's total allocation result and its prices as IEC 62325-451-3 documents. Only a confidential auction needs the key.",
         footer =
-                "  gavel exchange documents --auction 2027-03-01 --eic 11XVELTGRID----X --parties accounts.csv --out papers")
+                "  gavel exchange documents --auction 2027-03-01 --eic 11XVELTGRID----B --parties accounts.csv --out papers")
 final class DocumentsCommand extends ExchangeAction {
     record Written(Digest auction, Path totalAllocation, Path prices) {}
 

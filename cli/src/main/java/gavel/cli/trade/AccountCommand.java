@@ -119,7 +119,7 @@ public final class AccountCommand {
     @Command(
             name = "eic",
             description = "Keep the Energy Identification Codes by which documents name the account and the exchange.",
-            footer = "  gavel account eic 11XHYDRO-------X --exchange 11XVELTGRID----X --account hydro")
+            footer = "  gavel account eic 11XHYDRO-------N --exchange 11XVELTGRID----B --account hydro")
     static final class Eic extends Action {
         @Parameters(paramLabel = "EIC", description = "The trader's code.")
         private String trader;

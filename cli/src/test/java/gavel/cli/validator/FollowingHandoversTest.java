@@ -212,7 +212,7 @@ class FollowingHandoversTest {
                         "set-root " + key + " --threshold 1 --draft @root.order",
                         "two-signatures off",
                         "send @root.order",
-                        "documents --eic 11XVELTGRID----X --out @papers",
+                        "documents --eic 11XVELTGRID----B --out @papers",
                         "recall",
                         "list @lots.csv --name late --close 2020-01-01T00:00Z",
                         "cancel none --reason Fog",
