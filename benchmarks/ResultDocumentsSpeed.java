@@ -21,7 +21,8 @@ void main(String[] args) {
                             Optional.of("10YNORTH-------T>10YAREA-%08d".formatted(lot / 100)),
                             Optional.empty())))
             .toList();
-    List<String> accounts = IntStream.range(0, 40_000 * scale).mapToObj("11X%013d"::formatted).toList();
+    List<String> accounts = IntStream.range(0, 40_000 * scale).mapToObj("trader-%d"::formatted).toList();
+    Map<String, String> codes = accounts.stream().collect(Collectors.toMap(account -> account, _ -> "11XHYDRO-------N"));
     Random random = new Random();
     long startNs = System.nanoTime();
     // Squaring makes a few accounts far busier than the rest.
@@ -32,7 +33,7 @@ void main(String[] args) {
                     .limit(200)
                     .mapToObj(account -> new ResultDocuments.Share(accounts.get(account), lot.name(), 25, new Money(731))));
     long bytes = new ResultDocuments(Digest.ZERO, new Listing("day", 1, lots), "11XVELTGRID----B")
-            .totalAllocation("11XVELTGRID----B", Map.of(), shares)
+            .totalAllocation("11XVELTGRID----B", codes, shares)
             .mapToLong(part -> part.length)
             .sum();
     IO.println("%,d awards: %,d MB in %.1f s".formatted(lots.size() * 200, bytes >> 20, (System.nanoTime() - startNs) / 1e9));

@@ -31,7 +31,7 @@ trap 'kill $(jobs -p); wait; rm -r "$work"' EXIT
   gavel exchange credit funds.csv --reference funds
   printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "desk,$((rows * (from_python + 12)))" "command,$((rows * 4))" >allowances.csv
   gavel exchange allow allowances.csv
-  printf '%s\n' lot,quantity lot-{0..1999},500 >lots.csv
+  printf '%s\n' lot,quantity,reserve lot-{0..1999},500,0 >lots.csv
   gavel exchange list lots.csv --name day --close +1h --collateral limit
 } >&2
 

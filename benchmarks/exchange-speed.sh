@@ -28,7 +28,7 @@ timed() {
   printf '%s\n' account,bids "desk,$((rows + 10000))" >allowances.csv
   gavel exchange allow allowances.csv
 } >&2
-awk -v lots="$lots" 'BEGIN { print "lot,quantity,border"; for (i = 0; i < lots; i++) printf "lot-%d,500,B%d\n", i, i % 10 }' >lots.csv
+awk -v lots="$lots" 'BEGIN { print "lot,quantity,border,reserve"; for (i = 0; i < lots; i++) printf "lot-%d,500,B%d,0\n", i, i % 10 }' >lots.csv
 awk -v rows="$rows" -v lots="$lots" -v seed=$RANDOM 'BEGIN { srand(seed); print "lot,amount,quantity,reference"
   for (i = 0; i < rows; i++) printf "lot-%d,%.2f,%d,r%d\n", lots * rand() ^ 2, rand() * 100, 1 + rand() * 50, i }' >bids.csv
 

@@ -364,6 +364,7 @@ components:
         deliveryStart: {type: string}
         border: {type: string}
         eic: {type: string}
+        contract: {type: string}
     Statement:
       type: object
       required: [auction, bids, earlier, caveats]

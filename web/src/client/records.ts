@@ -14,6 +14,7 @@ const Product = record({
   deliveryStart: optional(text),
   border: optional(text),
   eic: optional(text),
+  contract: added(text),
 });
 
 /** A listing that has none goes by the first of each. */

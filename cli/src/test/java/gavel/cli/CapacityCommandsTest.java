@@ -93,16 +93,16 @@ class CapacityCommandsTest extends Market {
     }
 
     @Test
-    void aPostponementKeepsAnAmendmentWhereItsFileHasTheOldFigure() throws IOException {
+    void aPostponementKeepsTheAmendmentsOrTheFilesFiguresAsItIsTold() throws IOException {
         enrol("later");
         ok("exchange list %s --name later --close +1h", file("lots", OFFER));
         ok("exchange amend later %s", offers("cut,60", "back,10"));
         Path lots = file("lots", OFFER.replace("back,1,0", "back,1,20"));
         for (String close : List.of("+2h", "+3h")) {
             ok(
-                    "exchange postpone %s --name later --close %s --reason Fault --id %s",
+                    "exchange postpone %s --name later --close %s --reason Fault --keep-amendments --id %s",
                     lots, close, auction().id());
-            assertThat(ok("auction lots --csv")).contains("cut,,0.00,,60,", "back,,0.00,,20,");
+            assertThat(ok("auction lots --csv")).contains("cut,,0.00,,60,", "back,,0.00,,10,");
         }
         ok(
                 "exchange postpone %s --name later --close +4h --reason Mended --relist --id %s",

@@ -41,6 +41,9 @@ class DailyRunTest extends Market {
         arrives(0, ".xml", Papers.capacity(START, END, "A01", "PT60M", "1 60"));
         assertThat(troubles()).containsExactly("files_unheeded");
         ok("exchange amend %s %s", first, inbox(0, ".xml"));
+        arrives(0, ".xml", Papers.capacity(START, END, "A01", "PT60M", "1 100"));
+        assertThat(troubles()).as("the file has gone back").containsExactly("files_unheeded");
+        arrives(0, ".xml", Papers.capacity(START, END, "A01", "PT60M", "1 60"));
         String lot = "10YNORTH-------T_10YSOUTH-------5_20990301T2300Z_60";
         ok("bid place %s 9 --quantity 70 --auction %s", lot, first);
         ok("bid place %s 2 --quantity 5 --auction %s --account %s", lot, first, folder.resolve("loser"));

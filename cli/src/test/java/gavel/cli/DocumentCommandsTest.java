@@ -40,7 +40,7 @@ class DocumentCommandsTest extends Market {
         assertRejected("set", bids(1, "1 71 9"), "", "", "raise its revisionNumber");
         assertRejected("send", bids(2, "1 70 8"), "", "", "as a book");
         ok("bid set %s", bids(2, "1 70 8"));
-        assertRejected("set", bids(1, "1 70 9"), "", "", "has sent revision 2");
+        assertRejected("set", bids(1, "1 70 9"), "", "", "has been given revision 2");
         ok("bid set %s", bids(2, "1 70 8"));
 
         weather.advanceClocks(Duration.ofHours(1));

@@ -52,11 +52,8 @@ class DocumentReadingTest {
     @Test
     void aPointHoldsUntilTheNextAndABordersTermsComeBeforeThoseOfAllOthers() {
         byte[] terms = bytes("border,reserve,deposit\n*,1,\n" + Papers.BORDER + ",2.50,300\n");
-        assertThat(CapacityDocument.lots(
-                        "doc",
-                        bytes(CAPACITY),
-                        "day",
-                        CapacityDocument.TERMS.read("terms", terms).rows()))
+        assertThat(CapacityDocument.read("doc", bytes(CAPACITY), "day")
+                        .lots(CapacityDocument.TERMS.read("terms", terms).rows()))
                 .map(it -> it.lot().name() + " " + it.lot().offeredMw() + " " + it.reserve() + " "
                         + it.lot().deposit().orElseThrow())
                 .containsExactly(
@@ -122,10 +119,43 @@ class DocumentReadingTest {
             A03                | A01                | lacks position 2
             A03                | A02                | only blocks
             <position>1        | <position>2        | lacks position 1
+            </TimeSeries>      | </TimeSeries><Reason><code>A99</code></Reason> | cancelled
+            </Period>          | </Period><Reason><code>A99</code></Reason> | cancelled
+            </quantity>        | </quantity><Reason><code>A99</code></Reason> | cancelled
+            </Period>          | </Period><Reason><code>B08</code></Reason> | not "B08"
+            </quantity>        | </quantity><price.amount>4</price.amount> | price.amount: Gavel does not know
+            </type>            | </type><docstatus/> | docstatus: Gavel does not know
+            </curveType>       | </curveType><flowDirection.direction>A02</flowDirection.direction> | does not know
+            </curveType>       | </curveType><auction.category>A02</auction.category> | every hour
+            </curveType>       | </curveType><product>8716867000023</product> | active power
+            PT15M              | PT15M30S           | is not a step
+            PT15M              | -PT15M             | is not a step
+            UTF-8              | UTF-16             | declares the encoding "UTF-16"
             2099-03-01T23:45Z  | 9000-03-01T23:45Z  | more than 28,000 points
             """)
     void soIsADocumentOfCapacity(String good, String bad, String why) {
         assertThatThrownBy(() -> lots(CAPACITY.replace(good, bad))).hasMessageContaining(why);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PT15M                      | P0Y0M0DT0H15M0.000S
+            PT15M                      | PT900S
+            >100<                      | >1.0E+02<
+            quantity_Measure_Unit.name | measure_Unit.name
+            quantity_Measure_Unit.name | measurement_Unit.name
+            <TimeSeries>               | <docStatus><value>A37</value></docStatus><TimeSeries>
+            </quantity>                | </quantity><Reason><code>A44</code><text>Works</text></Reason>
+            """)
+    void anotherSpellingOffersTheSame(String usual, String other) {
+        assertThat(lots(CAPACITY.replace(usual, other))).isEqualTo(lots(CAPACITY));
+    }
+
+    @Test
+    void aWrongEncodingIsNamed() {
+        byte[] latin = BIDS.replace("base", "Müller").getBytes(StandardCharsets.ISO_8859_1);
+        assertThatThrownBy(() -> BidDocument.read("doc", latin))
+                .hasMessageContaining("declares the encoding \"UTF-8\"");
     }
 
     @Test
@@ -140,7 +170,7 @@ class DocumentReadingTest {
     }
 
     private static List<Imports.Offered> lots(String document) {
-        return CapacityDocument.lots("doc", bytes(document), "day", List.of());
+        return CapacityDocument.read("doc", bytes(document), "day").lots(List.of());
     }
 
     private static byte[] bytes(String text) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file of lots that was made for another day. */
 class StaleLotsTest {
@@ -47,7 +48,31 @@ class StaleLotsTest {
         }
         assertThat(venue.ok("auction", "list")).doesNotContain("tuesday");
         assertThat(list(same, "tuesday", "--allow", "resale").exit()).isZero();
-        venue.ok("exchange", "postpone", same, "--name", "tuesday", "--close", "+2h", "--reason", "Fog");
+        assertThat(postpone(same, "tuesday").err()).contains("the auction monday", "--allow resale");
+        assertThat(postpone(same, "tuesday", "--allow", "resale").exit()).isZero();
+    }
+
+    @Test
+    void aCancelledNameDoesNotSellWhatAnotherAuctionHasOfferedSince() {
+        assertThat(list(monday, "monday").exit()).isZero();
+        assertThat(postpone(monday, "monday").exit()).isZero();
+        venue.ok("exchange", "cancel", "monday", "--reason", "Storm");
+        assertThat(list(monday, "fallback").exit()).isZero();
+
+        assertThat(list(monday, "monday").err()).contains("the auction fallback", "--allow resale");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the listings of the last 62 days are read", withExceptions = AssertionError.class)
+    void nextYearIsNotSoldAgainAQuarterLater() {
+        Path year = lots("A", day.plusYears(1) + "T00:00Z", 365 * 24 * 60, "DE>FR");
+        venue.ok("exchange", "list", year, "--name", "first", "--close", "+1h");
+
+        assertThat(venue.run(
+                                Map.of(),
+                                List.of("exchange", "list", year.toString(), "--name", "second", "--close", "+2160h"))
+                        .err())
+                .contains("the auction first");
     }
 
     @Test
@@ -94,6 +119,12 @@ class StaleLotsTest {
     private Path lots(String lot, String start, int minutes, String border) {
         return venue.file("lot,reserve,quantity,delivery_start,minutes,border\n%s,1,60,%s,%d,%s"
                 .formatted(lot, start, minutes, border));
+    }
+
+    private Ran postpone(Path file, String name, String... options) {
+        Stream<String> words =
+                Stream.of("exchange", "postpone", file.toString(), "--name", name, "--close", "+2h", "--reason", "Fog");
+        return venue.run(Map.of(), Stream.concat(words, Stream.of(options)).toList());
     }
 
     private Ran list(Path file, String name, String... options) {

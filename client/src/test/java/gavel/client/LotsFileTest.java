@@ -35,19 +35,21 @@ class LotsFileTest {
     }
 
     @Test
-    void onlyMegawattsCanBeOfferedWithNoColumnOfReserves() {
-        assertThat(read("lot,offered_mw,published_price,published_mw", "a,640,1.25,639"))
+    void everyFileNeedsItsColumnOfReserves() {
+        assertThat(read("lot,offered_mw,published_price,published_mw,reserve", "a,640,1.25,639,0"))
                 .isEqualTo(new Imports.Offered(Listing.Lot.named("a").with(Product.megawatts(640, 60)), Money.ZERO));
-        assertThatThrownBy(() -> read("lot;quantity", "a;")).hasMessageContaining("row 2: a lot with no quantity");
+        assertThatThrownBy(() -> read("lot;quantity", "a;5")).hasMessageContaining("reserve");
         assertThatThrownBy(() -> read("lot;quantity;reserv", "a;5;1")).hasMessageContaining("\"reserv\"");
         assertThatThrownBy(() -> read("lot;reserve;quantity", "a;;5")).hasMessageContaining("reserve: it is empty");
-        assertThatThrownBy(() -> read("lot;offered_mw;quantity", "a;4;5")).hasMessageContaining("keep one");
+        assertThatThrownBy(() -> read("lot;reserve;offered_mw;quantity", "a;1;4;5"))
+                .hasMessageContaining("keep one");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"1200", "1200.0", "1.200,00", "1 200", "1200 MW", "1200mw", "１２００"})
     void aQuantityIsReadAsPeopleWriteIt(String cell) {
-        assertThat(read("lot;quantity", "a;" + cell).lot().offeredMw()).isEqualTo(1200);
+        assertThat(read("lot;reserve;quantity", "a;1;" + cell).lot().offeredMw())
+                .isEqualTo(1200);
     }
 
     @ParameterizedTest

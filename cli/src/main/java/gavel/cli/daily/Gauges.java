@@ -20,7 +20,7 @@ final class Gauges {
         ROUND_TIMESTAMP_SECONDS("When the last round ended, by this machine's clock."),
         CLUSTER_UNREACHABLE("1 if no quorum said in the last round which auctions there are."),
         FILES_MISSING("Days that are due to be listed, or have just been missed, and have no capacity file."),
-        FILES_UNHEEDED("Open auctions whose capacity file offers other MW than the auction does or did."),
+        FILES_UNHEEDED("Open auctions whose capacity file offers other MW than the auction does."),
         DAYS_UNLISTED("Days that are due to be listed, or have just been missed, and have no auction."),
         VALIDATORS_UNREADY("Validators that are not ready."),
         VALIDATORS_SPARE("Validators that are ready, less the quorum."),

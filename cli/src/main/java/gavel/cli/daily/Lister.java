@@ -80,7 +80,7 @@ final class Lister {
                     .toList();
             if (!listings.isEmpty()) {
                 boolean isOpen = listings.getLast().stage() == Stage.OPEN;
-                unheeded += isOpen && files.stream().anyMatch(file -> isUnheeded(file, listings)) ? 1 : 0;
+                unheeded += isOpen && files.stream().anyMatch(file -> isUnheeded(file, listings.getLast())) ? 1 : 0;
             } else if (!Presence.exists(setup.inbox().resolve(day.name() + ".skip")) && !shelf.isDone(day.name())) {
                 missing += files.isEmpty() ? 1 : 0;
                 unlisted += isCurrent && list(day, now, files) ? 0 : 1;
@@ -153,21 +153,20 @@ final class Lister {
     }
 
     /** A correction that comes after the listing must not go unnoticed, or capacity that is gone would be sold. */
-    private boolean isUnheeded(Path file, List<AuctionInfo> listings) {
-        AuctionInfo open = listings.getLast();
+    private boolean isUnheeded(Path file, AuctionInfo open) {
         try {
             FileTime modified = Files.getLastModifiedTime(file);
             Compared last = compared.get(file);
             if (last == null
                     || !last.modified().equals(modified)
                     || !last.auction().equals(open)) {
-                last = new Compared(modified, open, differs(file, listings));
+                last = new Compared(modified, open, differs(file, open));
                 compared.put(file, last);
                 if (last.differs()) {
                     log.tell(
                             open.name(),
                             file
-                                    + " does not offer what is listed. Give 'gavel exchange amend' or 'postpone', or remove the file");
+                                    + " does not offer what is listed. Give 'gavel exchange amend' or 'postpone' if it is newer, and otherwise remove it");
                 }
             }
             return last.differs();
@@ -177,23 +176,21 @@ final class Lister {
         }
     }
 
-    private boolean differs(Path file, List<AuctionInfo> listings) {
+    /** Nothing tells whether a file is older than an amendment, so only the present offer will do. */
+    private boolean differs(Path file, AuctionInfo open) {
         Map<String, Integer> offered;
         try {
             byte[] content = Sheet.content(file);
             List<Imports.Offered> rows = Sheet.isXml(content)
-                    ? CapacityDocument.lots(
-                            file.toString(), content, listings.getLast().name(), List.of())
+                    ? CapacityDocument.read(file.toString(), content, open.name())
+                            .lots(List.of())
                     : Imports.LOTS.read(file.toString(), content).rows();
             offered = megawatts(rows.stream().map(Imports.Offered::lot).toList());
         } catch (IllegalArgumentException | UncheckedIOException _) {
             return true;
         }
-        return listings.stream().noneMatch(auction -> {
-            Listing listing = Futures.await(reader.listing(auction.id()));
-            return offered.equals(megawatts(listing.lots()))
-                    || offered.equals(megawatts(listing.lots(auction.capacity())));
-        });
+        return !offered.equals(
+                megawatts(Futures.await(reader.listing(open.id())).lots(open.capacity())));
     }
 
     private static Map<String, Integer> megawatts(List<Listing.Lot> lots) {

@@ -15,6 +15,7 @@ import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes and audits each auction that has settled since the calendar began. That includes those listed by hand, since every
@@ -65,6 +67,7 @@ final class Publisher {
     private final Shelf shelf;
     private final Log log;
     private final Map<Map.Entry<String, String>, Setback> setbacks = new ConcurrentHashMap<>();
+    private @Nullable Set<String> earlier;
 
     Publisher(Setup setup, Client client, Shelf shelf, Log log) {
         this.setup = setup;
@@ -73,9 +76,41 @@ final class Publisher {
         this.log = log;
     }
 
-    /** In the order of their closes. */
+    /** In the order of their closes. The first call, which needs current auctions, fixes which are from before the calendar. */
     List<Job> unfinished(List<AuctionInfo> auctions) {
+        List<Job> jobs = settled(auctions);
+        Set<String> leftOut = earlier(jobs);
+        return jobs.stream()
+                .filter(job -> !leftOut.contains(job.auction().id().toString()) && !shelf.isDone(job.name()))
+                .sorted(Comparator.comparingLong(job -> job.auction().closeNs()))
+                .toList();
+    }
+
+    private Set<String> earlier(List<Job> jobs) {
+        if (earlier == null) {
+            earlier = shelf.earlier(cluster())
+                    .orElseGet(() -> jobs.stream()
+                            .filter(job -> !job.followsCurtailment() && isBeforeTheFirstDay(job))
+                            .map(job -> job.auction().id().toString())
+                            .collect(Collectors.toSet()));
+        }
+        try {
+            shelf.keepEarlier(cluster(), earlier);
+        } catch (UncheckedIOException e) {
+            // A full disk must not stop the listings.
+            log.trouble("output", e);
+        }
+        return earlier;
+    }
+
+    private boolean isBeforeTheFirstDay(Job job) {
         Timetable.Day first = setup.timetable().day(0);
+        return job.auction().closeNs() < Times.toNs(first.close())
+                && !job.name().equals(first.name())
+                && !shelf.isDone(job.name());
+    }
+
+    private static List<Job> settled(List<AuctionInfo> auctions) {
         Set<String> names = new HashSet<>(Set.of(".", ".."));
         List<Job> jobs = new ArrayList<>();
         for (AuctionInfo auction : auctions) {
@@ -83,17 +118,12 @@ final class Publisher {
                 String name = names.add(auction.name())
                         ? auction.name()
                         : auction.name() + "@" + auction.id().toString().substring(0, ID_DIGITS);
-                boolean isOwn = name.equals(first.name()) || auction.closeNs() >= Times.toNs(first.close());
-                if (isOwn) {
-                    jobs.add(new Job(name, auction, false));
-                }
-                if (isOwn && curtailments(auction) > 0) {
+                jobs.add(new Job(name, auction, false));
+                if (curtailments(auction) > 0) {
                     jobs.add(new Job(name + "+" + curtailments(auction), auction, true));
                 }
             }
         }
-        jobs.removeIf(job -> shelf.isDone(job.name()));
-        jobs.sort(Comparator.comparingLong(job -> job.auction().closeNs()));
         return jobs;
     }
 
@@ -180,8 +210,7 @@ final class Publisher {
     }
 
     private void judge(Job job) throws IOException {
-        Path chain =
-                shelf.at(AUDITS, "chain-" + client.cluster().id().toString().substring(0, ID_DIGITS) + ".json");
+        Path chain = shelf.at(AUDITS, "chain-" + cluster() + ".json");
         Keyboard.Answer answer = setup.keyboard()
                 .give("audit", shelf.at(EVIDENCE, job.name()), "--chain=" + chain, "--json", setup.audit());
         boolean passed = answer.exit() == Exit.OK.code();
@@ -193,6 +222,10 @@ final class Publisher {
         if (!passed) {
             throw new Failure(Exit.FAILED, "it did not pass. See " + report);
         }
+    }
+
+    private String cluster() {
+        return client.cluster().id().toString().substring(0, ID_DIGITS);
     }
 
     private Path report(Job job, String verdict) {

@@ -79,7 +79,7 @@ public final class Rounds {
     }
 
     public boolean isOver() {
-        return hasHandedOver && publisher.unfinished(auctions).isEmpty();
+        return hasHandedOver && unfinished().isEmpty();
     }
 
     private void round(Executor publishingThread) {
@@ -89,7 +89,7 @@ public final class Rounds {
         if (hasHeard) {
             lister.round(now, auctions, isCurrent && !hasHandedOver);
         }
-        List<Publisher.Job> due = publisher.unfinished(auctions);
+        List<Publisher.Job> due = unfinished();
         if (publishing.isDone() && !due.isEmpty()) {
             // What the publisher has not caught is an Error, after which only a new process can be trusted.
             var _ = publishing.join();
@@ -100,7 +100,7 @@ public final class Rounds {
             readyDueNs = System.nanoTime()
                     + setup.timetable().pace(BETWEEN_ROLL_CALLS, 4).toNanos();
         }
-        List<Publisher.Job> jobs = publisher.unfinished(auctions);
+        List<Publisher.Job> jobs = unfinished();
         gauges.set(Gauges.Kind.CLUSTER_UNREACHABLE, isCurrent ? 0 : 1);
         gauges.set(
                 Gauges.Kind.RESULT_OVERDUE_SECONDS,
@@ -114,6 +114,10 @@ public final class Rounds {
                 Gauges.Kind.AUDITS_FAILED,
                 jobs.stream().filter(publisher::hasFailedAudit).count());
         gauges.set(Gauges.Kind.ROUND_TIMESTAMP_SECONDS, Instant.now().getEpochSecond());
+    }
+
+    private List<Publisher.Job> unfinished() {
+        return hasHeard ? publisher.unfinished(auctions) : List.of();
     }
 
     /** Whether a quorum has said how things stand. */
@@ -149,14 +153,13 @@ public final class Rounds {
     }
 
     private void askValidators() {
-        int ready = Json.decode(
-                        JsonNode.class,
-                        setup.keyboard().give("exchange ready", "--json").out())
-                .path("ready")
-                .asInt();
+        JsonNode answer = Json.decode(
+                JsonNode.class,
+                setup.keyboard().give("exchange ready", "--json").out());
+        int ready = answer.path("ready").asInt();
         Cluster cluster = client.cluster();
         gauges.set(Gauges.Kind.VALIDATORS_UNREADY, cluster.size() - ready);
-        gauges.set(Gauges.Kind.VALIDATORS_SPARE, ready - cluster.quorum());
+        gauges.set(Gauges.Kind.VALIDATORS_SPARE, answer.path("spare").asInt(-cluster.quorum()));
         log.trouble(
                 VALIDATORS, "%d of %d are ready, and %d are needed".formatted(ready, cluster.size(), cluster.quorum()));
     }

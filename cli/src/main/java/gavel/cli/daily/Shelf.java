@@ -14,6 +14,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -47,6 +49,27 @@ final class Shelf {
 
     void markDone(String name, Digest auction) {
         DurableFiles.write(at("done", name), (auction + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The ids of the auctions that had settled when this folder was first used for a cluster, and that it leaves out. */
+    Optional<Set<String>> earlier(String cluster) {
+        try {
+            return Presence.exists(earlierFile(cluster))
+                    ? Optional.of(Set.copyOf(Files.readAllLines(earlierFile(cluster))))
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void keepEarlier(String cluster, Set<String> ids) {
+        if (!Presence.exists(earlierFile(cluster))) {
+            DurableFiles.write(earlierFile(cluster), String.join("\n", ids).getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private Path earlierFile(String cluster) {
+        return at("done", ".before-" + cluster);
     }
 
     /** Runs the work, unless another copy is at its own. The lock ends with the process. */

@@ -24,6 +24,7 @@ import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +41,7 @@ final class AuctionOrders {
     private AuctionOrders() {}
 
     abstract static class Offering extends Cancelling {
-        record Listed(boolean changed, Digest auction, String name, long closeNs, int lots) {}
+        record Listed(boolean changed, Digest auction, String name, long closeNs, int lots, int withoutReserve) {}
 
         @Parameters(
                 paramLabel = "FILE",
@@ -100,9 +101,12 @@ final class AuctionOrders {
         abstract MarketRules usualRules(Client client, String name);
 
         /** Those of the file's lots that are to be listed. */
-        List<Imports.Offered> forSale(Reader reader, String name, List<Imports.Offered> lots) {
+        List<Imports.Offered> forSale(Client client, Reader reader, String name, List<Imports.Offered> lots) {
             return lots;
         }
+
+        /** A document's terms where the option gives none. */
+        abstract List<CapacityDocument.Terms> usualTerms();
 
         /** Runs once the file and the time have passed every check. */
         abstract void makeWay(Client client, Listing listing);
@@ -133,7 +137,7 @@ final class AuctionOrders {
 
         @Override
         final Exit give(Client client) {
-            List<Imports.Offered> rows = offered();
+            List<Imports.Offered> rows = offered(client);
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
             close = closeAt.toString();
@@ -145,7 +149,7 @@ final class AuctionOrders {
                             ties.orElse(usual.ties()),
                             collateral.orElse(usual.collateral()),
                             disclosure.orElse(usual.disclosure())),
-                    terms(forSale(reader(client), name, rows)));
+                    terms(forSale(client, reader(client), name, rows)));
             if (!closeAt.isAfter(now)) {
                 throw refusal(
                         client,
@@ -158,7 +162,7 @@ final class AuctionOrders {
             });
             makeWay(client, planned);
             // Until the cancellation, a change of lots could still be logged.
-            List<Imports.Offered> lots = forSale(client.reader(), name, rows);
+            List<Imports.Offered> lots = forSale(client, client.reader(), name, rows);
             if (lots.size() < rows.size()) {
                 note("Leaving out %s that you have withdrawn. To offer those again, postpone with --relist."
                         .formatted(Words.count(rows.size() - lots.size(), "lot")));
@@ -175,14 +179,16 @@ final class AuctionOrders {
             Path salts = file.resolveSibling(".gavel-salts");
             boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts));
             Digest id = listing.id(client.cluster());
+            int withoutReserve = Collections.frequency(reserves, Money.ZERO);
             print(
-                    new Listed(changed, id, name, listing.closeNs(), lots.size()),
+                    new Listed(changed, id, name, listing.closeNs(), lots.size(), withoutReserve),
                     out -> out.printf(
                             changed
-                                    ? "Listed %s: %s with sealed reserves, close at %s.%nid %s%n"
-                                    : "%s was listed already, with these reserves: %s, close at %s.%nid %s%n",
+                                    ? "Listed %s: %s with sealed reserves%s, close at %s.%nid %s%n"
+                                    : "%s was listed already, with these reserves: %s%s, close at %s.%nid %s%n",
                             name,
                             Words.count(lots.size(), "lot"),
+                            withoutReserve == 0 ? "" : " (%,d of them with no reserve)".formatted(withoutReserve),
                             Words.time(listing.closeNs()),
                             id));
             Words.market(listing, Capacity.AS_LISTED).ifPresent(this::note);
@@ -190,13 +196,14 @@ final class AuctionOrders {
             return Exit.OK;
         }
 
-        private List<Imports.Offered> offered() {
+        private List<Imports.Offered> offered(Client client) {
             if (Sheet.isXml(content(file))) {
-                return CapacityDocument.lots(
-                        file.toString(),
-                        content(file),
-                        name,
-                        terms.map(path -> rows(CapacityDocument.TERMS, path)).orElse(List.of()));
+                List<CapacityDocument.Terms> rows =
+                        terms.map(path -> rows(CapacityDocument.TERMS, path)).orElseGet(this::usualTerms);
+                CapacityDocument document = capacityDocument(client, file, name);
+                document.unmatched(rows)
+                        .forEach(border -> note("The terms' row for " + border + " matches no lot of the document."));
+                return document.lots(rows);
             }
             if (terms.isPresent()) {
                 throw new IllegalArgumentException(
@@ -233,6 +240,11 @@ final class AuctionOrders {
         }
 
         @Override
+        List<CapacityDocument.Terms> usualTerms() {
+            return List.of();
+        }
+
+        @Override
         void makeWay(Client client, Listing listing) {}
 
         @Override
@@ -265,6 +277,11 @@ final class AuctionOrders {
         private boolean relist;
 
         @Option(
+                names = "--keep-amendments",
+                description = "Offer the present MW of the lots that you have changed, whatever the file has.")
+        private boolean keepsAmendments;
+
+        @Option(
                 names = "--id",
                 paramLabel = "ID",
                 description =
@@ -278,10 +295,26 @@ final class AuctionOrders {
             return Futures.await(client.reader().listing(latest)).market();
         }
 
+        /** The reserves are sealed, so they cannot be kept. */
         @Override
-        List<Imports.Offered> forSale(Reader reader, String name, List<Imports.Offered> lots) {
+        List<CapacityDocument.Terms> usualTerms() {
+            throw new IllegalArgumentException(
+                    "nothing was changed: a document has no reserves or deposits, so give its --terms again");
+        }
+
+        @Override
+        List<Imports.Offered> forSale(Client client, Reader reader, String name, List<Imports.Offered> lots) {
+            if (relist && keepsAmendments) {
+                throw new IllegalArgumentException("give either --relist or --keep-amendments");
+            }
             LotChanges changes =
                     new LotChanges(reader, relist ? List.of() : listings(Futures.await(reader.auctions()), name));
+            changes.disagreement(lots).filter(_ -> !keepsAmendments).ifPresent(why -> {
+                throw refusal(
+                        client,
+                        "nothing was listed: %s. Add --keep-amendments if the file is older, or --relist if it is newer"
+                                .formatted(why));
+            });
             List<Imports.Offered> left =
                     lots.stream().flatMap(lot -> changes.applied(lot).stream()).toList();
             if (left.isEmpty() && !lots.isEmpty()) {

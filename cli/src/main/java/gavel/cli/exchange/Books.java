@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -14,6 +15,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.file.Json;
 import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.market.Capacity;
@@ -72,7 +74,13 @@ final class Books {
             }
             table.print(
                     this,
-                    balances,
+                    seesDeposits
+                            ? balances
+                            : balances.stream()
+                                    .map(balance -> Json.mapper()
+                                            .<ObjectNode>valueToTree(balance)
+                                            .<ObjectNode>without("held"))
+                                    .toList(),
                     report,
                     balances,
                     "%s, with %s%s."

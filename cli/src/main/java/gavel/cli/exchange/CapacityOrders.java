@@ -58,7 +58,7 @@ final class CapacityOrders {
 
         @Override
         Exit give(Client client) {
-            Function<String, List<Imports.NewOffer>> rows = newOffers(file);
+            Function<String, List<Imports.NewOffer>> rows = newOffers(client, file);
             Digest id = onlyListing(client, auction);
             Listing listing = Futures.await(client.reader().listing(id));
             List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));
@@ -120,7 +120,7 @@ final class CapacityOrders {
 
         @Override
         protected Exit run(Client client) {
-            Function<String, List<Imports.NewOffer>> rows = newOffers(file);
+            Function<String, List<Imports.NewOffer>> rows = newOffers(client, file);
             Digest id = settled(client);
             Listing listing = Futures.await(client.reader().listing(id));
             List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));

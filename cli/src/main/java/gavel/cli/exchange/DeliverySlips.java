@@ -70,23 +70,13 @@ final class DeliverySlips {
     }
 
     private Optional<String> resale() {
-        List<AuctionInfo> recent = Futures.await(reader.auctions()).reversed().stream()
+        return Futures.await(reader.auctions()).reversed().stream()
                 .filter(auction -> auction.closeNs() > listing.closeNs() - LOOK_BACK.toNanos())
-                .toList();
-        // A repeat or a postponement offers nothing anew.
-        Set<Sale> accepted = recent.stream()
-                .filter(auction -> auction.name().equals(listing.name()))
-                .findFirst()
-                .filter(latest -> latest.stage() != Stage.SETTLED)
-                .map(latest -> Set.copyOf(offeredIn(latest)))
-                .orElse(Set.of());
-        if (accepted.containsAll(sales.keySet())) {
-            return Optional.empty();
-        }
-        return recent.stream()
                 .filter(auction -> auction.stage() != Stage.CANCELLED)
+                // This listing repeats that one, or takes its place.
+                .filter(auction -> auction.hasEnded() || !auction.name().equals(listing.name()))
                 .flatMap(auction -> offeredIn(auction).stream()
-                        .filter(sale -> sales.containsKey(sale) && !accepted.contains(sale))
+                        .filter(sales::containsKey)
                         .map(sale ->
                                 "the auction %s has offered the delivery of lot %s already. To sell more of it, add --allow resale"
                                         .formatted(auction.name(), sales.get(sale))))

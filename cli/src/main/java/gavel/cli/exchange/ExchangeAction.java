@@ -15,6 +15,7 @@ import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.sheet.Sheet;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,14 +50,27 @@ abstract class ExchangeAction extends ClusterAction {
     }
 
     /** Reads a table at once, and a document of capacity once it is given the auction's name. */
-    final Function<String, List<Imports.NewOffer>> newOffers(Path file) {
+    final Function<String, List<Imports.NewOffer>> newOffers(Client client, Path file) {
         if (Sheet.isXml(content(file))) {
-            return auction -> CapacityDocument.lots(file.toString(), content(file), auction, List.of()).stream()
+            return auction -> capacityDocument(client, file, auction).lots(List.of()).stream()
                     .map(it -> new Imports.NewOffer(it.lot().name(), it.lot().offeredMw()))
                     .toList();
         }
         List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
         return _ -> rows;
+    }
+
+    /** Throws if a later revision has been given with a key in this folder. */
+    final CapacityDocument capacityDocument(Client client, Path file, String auction) {
+        CapacityDocument document = CapacityDocument.read(file.toString(), content(file), auction);
+        Path revisions = besideKey("capacity-documents");
+        try {
+            document.requireLatest(revisions, client.cluster().id());
+        } catch (UncheckedIOException _) {
+            // That must not keep a cut in capacity from the market.
+            note(revisions + " cannot be used, so an older revision of this document would not be noticed.");
+        }
+        return document;
     }
 
     /** Gives one order, and prints {@code done}, or {@code repeated} if it changed nothing. */

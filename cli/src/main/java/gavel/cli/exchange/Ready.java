@@ -51,8 +51,8 @@ final class Ready extends ClusterAction {
     private record Heard(
             Readiness said, Optional<ClockOffset> clock, Optional<Health> health, Optional<String> whyUnreachable) {}
 
-    /** How many validators are ready, and how many could open a full shard, each in the shard that has fewest. */
-    record Shown(int ready, int needed, int entriesPerShard, int largeEnough, List<Readiness> processes) {}
+    /** How many validators are ready, and how many could open a full shard, each in the shard that has fewest. {@code spare} more could stop. */
+    record Shown(int ready, int needed, int spare, int entriesPerShard, int largeEnough, List<Readiness> processes) {}
 
     @Mixin
     private TableOptions table;
@@ -82,7 +82,7 @@ final class Ready extends ClusterAction {
         int largeEnough = fewest(
                 processes,
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
-        int spare = ready - cluster.quorum();
+        int spare = ready >= cluster.quorum() ? toSpare(cluster.quorum(), processes) : ready - cluster.quorum();
         requireCurrent(answer(successor, spare, Optional.empty()));
         Report<Readiness> report = new Report<Readiness>()
                 .column("validator", Readiness::validator)
@@ -95,7 +95,7 @@ final class Ready extends ClusterAction {
                 .column("cores", process -> process.capacity().map(Capacity::cores));
         table.print(
                 this,
-                new Shown(ready, cluster.quorum(), ShardLimits.ENTRIES_PER_SHARD, largeEnough, processes),
+                new Shown(ready, cluster.quorum(), spare, ShardLimits.ENTRIES_PER_SHARD, largeEnough, processes),
                 report,
                 processes,
                 "%d of %d validators are ready, and %d are needed: %s. A shard takes %,d entries, and %d have the memory and cores for that.%s"
@@ -103,9 +103,7 @@ final class Ready extends ClusterAction {
                                 ready,
                                 cluster.size(),
                                 cluster.quorum(),
-                                spare >= 0
-                                        ? toSpare(cluster.quorum(), processes) + " to spare"
-                                        : shortfall(cluster.quorum(), processes),
+                                spare >= 0 ? spare + " to spare" : shortfall(cluster.quorum(), processes),
                                 ShardLimits.ENTRIES_PER_SHARD,
                                 largeEnough,
                                 lowerLimit(cluster.quorum(), processes)));

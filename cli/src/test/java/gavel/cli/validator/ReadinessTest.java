@@ -66,6 +66,7 @@ class ReadinessTest {
         admin.await(config("b", 0), health -> health.voting() == 2);
         assertThat(doctor("a", 0)).contains("too few hear each other, so stopping this one leaves no quorum");
         assertThat(admin.ok(READY)).contains("3 of 3 validators are ready", "0 to spare");
+        assertThat(admin.ok(READY + " --json")).containsPattern("\"spare\" ?: 0");
     }
 
     @Test

@@ -22,7 +22,7 @@ public final class Imports {
     public static final Sheet.Layout<Instruction.Enrolment> ACCOUNTS = new Sheet.Layout<>(
             List.of("account", "key"),
             List.of("deposit"),
-            List.of("free", "funds", "held", "charged", "waiting_payouts", "paid_out", "suspended", "eic"),
+            List.of("free", "funds", "held", "charged", "waiting_payouts", "paid_out", "suspended", "eic", "version"),
             row -> new Instruction.Enrolment(
                     row.name("account"),
                     row.text("key", Imports::key).orElseThrow(() -> Row.empty("key")),
@@ -35,8 +35,17 @@ public final class Imports {
 
     /** Exports call the quantity {@code offered_mw}, so that it is never taken for a bid's. */
     public static final Sheet.Layout<Offered> LOTS = new Sheet.Layout<>(
-            List.of("lot", "reserve or quantity or offered_mw"),
-            List.of("deposit", "lowest", "highest", "minutes", "delivery_start", "border", "eic"),
+            List.of("lot", "reserve"),
+            List.of(
+                    "quantity",
+                    "offered_mw",
+                    "deposit",
+                    "lowest",
+                    "highest",
+                    "minutes",
+                    "delivery_start",
+                    "border",
+                    "eic"),
             // A table of a past day has its results beside the offer, and they do not change what is offered.
             List.of("published_price", "published_mw"),
             Imports::offered);
@@ -79,13 +88,7 @@ public final class Imports {
                 row.deposit(),
                 row.optionalMoney("lowest", unit).orElse(Money.ZERO),
                 row.optionalMoney("highest", unit).orElse(Money.MAX));
-        if (row.hasColumn("reserve")) {
-            return new Offered(lot, row.money("reserve", unit));
-        }
-        if (!lot.isDivisible()) {
-            throw new IllegalArgumentException("a lot with no quantity needs the column reserve");
-        }
-        return new Offered(lot, Money.ZERO);
+        return new Offered(lot, row.money("reserve", unit));
     }
 
     private static Optional<Integer> offer(Row row) {

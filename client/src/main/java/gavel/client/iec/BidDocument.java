@@ -12,12 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** A trader's bids. Each point with a quantity is a bid, whose reference is the id of its time series. */
 public final class BidDocument {
-    private static final int MAX_REVISION = 999;
-
     private static final Set<String> OF_THE_DOCUMENT = Set.of(
             "mRID",
             "revisionNumber",
@@ -57,15 +55,22 @@ public final class BidDocument {
     private final Set<String> auctions = new TreeSet<>();
     private final List<Wish> wishes = new ArrayList<>();
 
-    private BidDocument(String source, Element document, Consumer<Id> named) {
+    private BidDocument(String source, Element document, BiConsumer<Id, Optional<Markup.Party>> named) {
         if (!document.is("Bid_MarketDocument", "451-3:biddocument:7")) {
             throw document.isNot("a bid document (version 7)");
         }
         this.source = source;
         id = new Id(
                 document.one("mRID").as(BidDocument::name),
-                document.one("revisionNumber").whole(1, MAX_REVISION));
-        named.accept(id);
+                document.one("revisionNumber").whole(1, Revisions.MOST));
+        named.accept(
+                id,
+                document.optional("sender_MarketParticipant.mRID")
+                        .map(sender -> new Markup.Party(
+                                sender.codingScheme(),
+                                sender.as(BidDocument::name),
+                                document.optional("sender_MarketParticipant.marketRole.type")
+                                        .map(role -> role.as(BidDocument::name)))));
         document.allowOnly(OF_THE_DOCUMENT);
         document.one("type").require("bid documents", "A24");
         parties = new Parties(
@@ -87,11 +92,11 @@ public final class BidDocument {
 
     /** Throws an IllegalArgumentException that names {@code source} and the line at fault. */
     public static BidDocument read(String source, byte[] file) {
-        return read(source, file, _ -> {});
+        return read(source, file, (_, _) -> {});
     }
 
-    /** @param named hears the document's id, even if the rest is then refused */
-    static BidDocument read(String source, byte[] file, Consumer<Id> named) {
+    /** @param named hears the document's id and sender, even if the rest is then refused */
+    static BidDocument read(String source, byte[] file, BiConsumer<Id, Optional<Markup.Party>> named) {
         return Element.read(source, file, document -> new BidDocument(source, document, named));
     }
 
@@ -134,7 +139,7 @@ public final class BidDocument {
     }
 
     IllegalArgumentException refusal(String why) {
-        return new IllegalArgumentException(source + " was not used: " + why);
+        return Element.unused(source, why);
     }
 
     private static void check(Element series) {

@@ -1,6 +1,7 @@
 package gavel.client.iec;
 
 import gavel.client.exchange.Imports;
+import gavel.client.iec.Revisions.Given;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.market.Product;
@@ -8,19 +9,69 @@ import gavel.sheet.PriceUnit;
 import gavel.sheet.Row;
 import gavel.sheet.Sheet;
 import gavel.sheet.Texts;
+import gavel.wire.Digest;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Offered capacity, from a publication or a capacity document. Each step of time on each border is a lot. */
+/**
+ * Offered capacity, from a publication or a capacity document. Each step of time on each border is a lot. Every element is used, or
+ * is listed here as saying nothing of what may be sold, or is refused.
+ */
 public final class CapacityDocument {
     private static final String OTHER_BORDERS = "*";
 
+    private static final Set<String> OF_THE_DOCUMENT = Set.of(
+            "mRID",
+            "revisionNumber",
+            "type",
+            "docStatus",
+            "period.timeInterval",
+            "TimeSeries",
+            "Reason",
+            // Harmless from here on.
+            "process.processType",
+            "sender_MarketParticipant.mRID",
+            "sender_MarketParticipant.marketRole.type",
+            "receiver_MarketParticipant.mRID",
+            "receiver_MarketParticipant.marketRole.type",
+            "createdDateTime",
+            "received_MarketDocument.mRID",
+            "received_MarketDocument.revisionNumber",
+            "domain.mRID");
+    private static final Set<String> OF_A_SERIES = Set.of(
+            "businessType",
+            "product",
+            "in_Domain.mRID",
+            "out_Domain.mRID",
+            "quantity_Measure_Unit.name",
+            "auction.mRID",
+            "auction.type",
+            "auction.category",
+            "contract_MarketAgreement.type",
+            "curveType",
+            "Period",
+            "Reason",
+            // Harmless from here on.
+            "mRID",
+            "currency_Unit.name",
+            "price_Measure_Unit.name",
+            "secondary_Measure_Unit.name",
+            "update_DateAndOrTime.dateTime",
+            "connectingLine_RegisteredResource.mRID",
+            "requesting_MarketParticipant.mRID",
+            "requesting_MarketParticipant.marketRole.type",
+            "classificationSequence_AttributeInstanceComponent.position");
+    private static final Set<String> OF_A_POINT = Set.of("position", "quantity", "Reason");
+
     /** What a document does not say of its lots. */
     public static final Sheet.Layout<Terms> TERMS = new Sheet.Layout<>(
-            List.of("border", "reserve or deposit"), List.of("lowest", "highest"), CapacityDocument::terms);
+            List.of("border", "reserve"), List.of("deposit", "lowest", "highest"), CapacityDocument::terms);
 
     /** Those of one border's lots. */
     public record Terms(String border, Money reserve, Optional<Money> deposit, Money lowest, Money highest) {
@@ -32,72 +83,128 @@ public final class CapacityDocument {
         }
     }
 
-    private CapacityDocument() {}
+    private record Offer(Flow flow, Product product) {}
 
-    /**
-     * The lots that it offers.
-     *
-     * @param auction the name that the document must give, if it gives one
-     * @param terms with none, lots have no reserve and no listed deposit
-     */
-    public static List<Imports.Offered> lots(String source, byte[] file, String auction, List<Terms> terms) {
+    private final String source;
+    private final String name;
+    private final Given revision;
+    private final List<Offer> offers = new ArrayList<>();
+
+    private CapacityDocument(String source, Element document, String auction) {
+        if (!document.is("Publication_MarketDocument", "451-3:publicationdocument:7")
+                && !document.is("Capacity_MarketDocument", "451-3:capacitydocument:8")) {
+            throw document.isNot("a publication (version 7) or a capacity document (version 8)");
+        }
+        document.one("type").require("documents of capacity", "A31", "A26", "A13");
+        check(document, OF_THE_DOCUMENT);
+        document.optional("docStatus")
+                .ifPresent(status -> status.one("value").require("one in force", "A01", "A02", "A05", "A37"));
+        if (document.all("TimeSeries").isEmpty()) {
+            throw document.fault("it lacks TimeSeries");
+        }
+        Points points = new Points(document, Listing.MAX_LOTS_WITH_PRODUCTS);
+        for (Element series : document.all("TimeSeries")) {
+            checkSeries(series, auction);
+            Optional<String> contract =
+                    series.optional("contract_MarketAgreement.type").map(type -> type.as(Product::checkContract));
+            for (Points.Point point : points.of(series, "")) {
+                check(point.values(), OF_A_POINT);
+                int mw = point.values().one("quantity").whole(0, Product.MAX_MW);
+                offers.add(new Offer(point.flow(), point.flow().offering(mw, contract)));
+            }
+        }
+        this.source = source;
+        this.name = document.optional("sender_MarketParticipant.mRID")
+                        .map(Element::text)
+                        .orElse("") + " " + document.one("mRID").text();
+        this.revision = new Given(
+                document.one("revisionNumber").whole(1, Revisions.MOST),
+                Revisions.hash(auction),
+                points.whole(),
+                Revisions.NO_BIDS);
+    }
+
+    /** @param auction the name that the document must give, if it gives one */
+    public static CapacityDocument read(String source, byte[] file, String auction) {
+        return Element.read(source, file, document -> new CapacityDocument(source, document, auction));
+    }
+
+    /** @param terms with none, lots have no reserve and no listed deposit */
+    public List<Imports.Offered> lots(List<Terms> terms) {
         Map<String, Terms> byBorder = terms.stream().collect(Collectors.toMap(Terms::border, it -> it, (one, _) -> {
             throw new IllegalArgumentException("the terms have two rows for the border " + one.border());
         }));
         if (terms.isEmpty()) {
             byBorder.put(OTHER_BORDERS, Terms.NONE);
         }
-        return Element.read(
-                source,
-                file,
-                document -> points(document, auction).stream()
-                        .map(point -> offered(point, byBorder))
-                        .toList());
+        return offers.stream().map(offer -> offered(offer, byBorder)).toList();
     }
 
-    private static List<Points.Point> points(Element document, String auction) {
-        if (!document.is("Publication_MarketDocument", "451-3:publicationdocument:7")
-                && !document.is("Capacity_MarketDocument", "451-3:capacitydocument:8")) {
-            throw document.isNot("a publication (version 7) or a capacity document (version 8)");
+    /** The borders of the terms on which it offers nothing. */
+    public List<String> unmatched(List<Terms> terms) {
+        Set<String> borders =
+                offers.stream().map(offer -> offer.flow().border()).collect(Collectors.toSet());
+        return terms.stream()
+                .map(Terms::border)
+                .filter(border -> !border.equals(OTHER_BORDERS) && !borders.contains(border))
+                .toList();
+    }
+
+    /** Throws if this folder has been given a later revision for this cluster. Otherwise it remembers this one. */
+    public void requireLatest(Path folder, Digest cluster) {
+        Revisions known = new Revisions(folder.resolve(Revisions.hash(cluster.toString(), name)));
+        int latest = Revisions.in(known.files().stream())
+                .filter(it -> it.isFor(revision.auction(), revision.period()))
+                .map(Given::revision)
+                .reduce(0, Math::max);
+        if (latest > revision.revision()) {
+            throw Element.unused(
+                    source,
+                    "it is revision %d, and this machine has been given revision %d"
+                            .formatted(revision.revision(), latest));
         }
-        document.one("type").require("documents of capacity", "A31", "A26", "A13");
-        document.optional("docStatus").ifPresent(status -> status.one("value").require("one in force", "A01", "A02"));
-        if (document.all("TimeSeries").isEmpty()) {
-            throw document.fault("it lacks TimeSeries");
-        }
-        Points points = new Points(document, Listing.MAX_LOTS_WITH_PRODUCTS);
-        List<Points.Point> all = new ArrayList<>();
-        for (Element series : document.all("TimeSeries")) {
-            series.one("businessType").require("offered or available capacity", "A31", "A26");
-            series.optional("auction.type").ifPresent(type -> type.require("explicit auctions", "A02"));
-            series.optional("auction.mRID")
-                    .filter(named -> !named.text().equals(auction))
-                    .ifPresent(named -> {
-                        throw named.fault(
-                                "it is for the auction %s, not %s".formatted(Texts.quote(named.text()), auction));
-                    });
-            if (series.all("Reason").stream()
-                    .anyMatch(it -> it.one("code").text().equals("A99"))) {
-                throw series.fault("its Reason says that the auction is cancelled");
+        known.add(revision.fileName());
+    }
+
+    private static void checkSeries(Element series, String auction) {
+        series.one("businessType").require("offered or available capacity", "A31", "A26");
+        check(series, OF_A_SERIES);
+        series.optional("product").ifPresent(product -> product.require("active power", "8716867000016"));
+        series.optional("auction.type").ifPresent(type -> type.require("explicit auctions", "A02"));
+        series.optional("auction.category")
+                .ifPresent(category -> category.require("capacity for every hour of a step", "A01", "A04"));
+        series.optional("auction.mRID")
+                .filter(named -> !named.text().equals(auction))
+                .ifPresent(named -> {
+                    throw named.fault("it is for the auction %s, not %s".formatted(Texts.quote(named.text()), auction));
+                });
+        series.one("quantity_Measure_Unit.name").require("megawatts", "MAW");
+    }
+
+    private static void check(Element element, Set<String> children) {
+        element.allowOnly(children);
+        for (Element reason : element.all("Reason")) {
+            Element code = reason.one("code");
+            if (code.text().equals("A99")) {
+                throw element.fault("its Reason says that the auction is cancelled");
             }
-            series.optional("measurement_Unit.name")
-                    .orElseGet(() -> series.one("quantity_Measure_Unit.name"))
-                    .require("megawatts", "MAW");
-            all.addAll(points.of(series, ""));
+            code.require(
+                    "reasons that explain a quantity",
+                    "A43 A44 A48 A70 A95 A96 A97 A98 B18 B19 B20 B26 B34 B47".split(" ", -1));
         }
-        return all;
     }
 
-    private static Imports.Offered offered(Points.Point point, Map<String, Terms> byBorder) {
-        Flow flow = point.flow();
+    private Imports.Offered offered(Offer offer, Map<String, Terms> byBorder) {
+        Flow flow = offer.flow();
         Terms terms = byBorder.getOrDefault(flow.border(), byBorder.get(OTHER_BORDERS));
         if (terms == null) {
-            throw new IllegalArgumentException(
+            throw Element.unused(
+                    source,
                     "the terms have no row for its border %s, and none for %s".formatted(flow.border(), OTHER_BORDERS));
         }
-        Product product = flow.offering(point.values().one("quantity").whole(0, Product.MAX_MW));
         return new Imports.Offered(
-                new Listing.Lot(flow.lot(), Optional.of(product), terms.deposit(), terms.lowest(), terms.highest()),
+                new Listing.Lot(
+                        flow.lot(), Optional.of(offer.product()), terms.deposit(), terms.lowest(), terms.highest()),
                 terms.reserve());
     }
 
@@ -105,14 +212,16 @@ public final class CapacityDocument {
         PriceUnit unit = PriceUnit.of(true);
         return new Terms(
                 row.text("border", CapacityDocument::border).orElseThrow(() -> Row.empty("border")),
-                row.hasColumn("reserve") ? row.money("reserve", unit) : Money.ZERO,
+                row.money("reserve", unit),
                 row.deposit(),
                 row.optionalMoney("lowest", unit).orElse(Money.ZERO),
                 row.optionalMoney("highest", unit).orElse(Money.MAX));
     }
 
     private static String border(String text) {
-        if (!text.equals(OTHER_BORDERS) && !Flow.isBorder(text)) {
+        if (Flow.isBorder(text)) {
+            Stream.of(text.split(">", -1)).forEach(Parties::typed);
+        } else if (!text.equals(OTHER_BORDERS)) {
             throw new IllegalArgumentException(
                     Texts.quote(text) + " is neither two EICs with > between them, nor * for all other borders");
         }

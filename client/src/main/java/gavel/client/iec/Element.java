@@ -4,8 +4,10 @@ import gavel.protocol.Money;
 import gavel.sheet.Sheet;
 import gavel.sheet.Texts;
 import java.io.ByteArrayInputStream;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
@@ -29,7 +32,9 @@ import org.xml.sax.helpers.DefaultHandler;
 final class Element {
     static final String STANDARD = "urn:iec62325.351:tc57wg16:";
 
-    private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]{1,20}(\\.[0-9]{0,20})?|\\.[0-9]{1,20})");
+    private static final Pattern DECIMAL =
+            Pattern.compile("[+-]?([0-9]{1,20}(\\.[0-9]{0,20})?|\\.[0-9]{1,20})([eE][+-]?[0-9]{1,2})?");
+    private static final Pattern DECLARED = Pattern.compile("(?s).{0,3}<\\?xml[^>]*encoding\\s*=\\s*[\"']([\\w.-]+)");
 
     /** Four for each point of the longest document, which bounds the memory that a file of tiny elements takes. */
     private static final int MAX_ELEMENTS = 4 * Sheet.MAX_ROWS;
@@ -43,8 +48,11 @@ final class Element {
 
     private Element(String namespace, String name, int line, Optional<String> scheme) {
         this.namespace = namespace;
-        // Version 7.1 of the schemas respelt the names of units.
-        this.name = name.replace("Measurement_Unit", "Measure_Unit");
+        // The schemas and their versions spell the names of units in four ways.
+        this.name = switch (name) {
+            case "measure_Unit.name", "measurement_Unit.name" -> "quantity_Measure_Unit.name";
+            default -> name.replace("Measurement_Unit", "Measure_Unit");
+        };
         this.line = line;
         this.scheme = scheme;
     }
@@ -54,8 +62,14 @@ final class Element {
         try {
             return read.apply(parse(file));
         } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(source + " was not used: " + e.getMessage(), e);
+            IllegalArgumentException unused = unused(source, String.valueOf(e.getMessage()));
+            unused.initCause(e);
+            throw unused;
         }
+    }
+
+    static IllegalArgumentException unused(String source, String why) {
+        return new IllegalArgumentException(source + " was not used: " + why);
     }
 
     private static Element parse(byte[] file) {
@@ -66,6 +80,7 @@ final class Element {
             parsers.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
             parsers.newSAXParser().parse(new ByteArrayInputStream(file), builder);
         } catch (SAXParseException e) {
+            requireDeclaredEncoding(file, e.getCause());
             String why = String.valueOf(e.getMessage());
             throw new IllegalArgumentException(
                     "line %d: %s"
@@ -76,11 +91,26 @@ final class Element {
                                             : "its XML is broken: " + why),
                     e);
         } catch (SAXException | IOException e) {
+            requireDeclaredEncoding(file, e);
             throw new IllegalArgumentException("its XML is broken: " + e, e);
         } catch (ParserConfigurationException e) {
             throw new IllegalStateException(e);
         }
         return builder.open.getFirst();
+    }
+
+    /** The parser's own words for this are of bytes and prologs. */
+    private static void requireDeclaredEncoding(byte[] file, @Nullable Throwable failure) {
+        String head = new String(file, 0, Math.min(file.length, 400), StandardCharsets.ISO_8859_1);
+        Matcher declared = DECLARED.matcher(head.replace("\0", ""));
+        String encoding = declared.lookingAt() ? declared.group(1) : "";
+        if (failure instanceof CharConversionException
+                || (!encoding.isEmpty() && head.contains("\0") != encoding.matches("(?i)UTF-?(16|32).*"))) {
+            throw new IllegalArgumentException(
+                    encoding.isEmpty()
+                            ? "it declares no encoding, and is not saved as UTF-8"
+                            : "it declares the encoding " + Texts.quote(encoding) + ", and is saved in another");
+        }
     }
 
     /** @param schema the namespace between the standard's and the minor version, such as {@code 451-3:biddocument:7} */
@@ -150,8 +180,12 @@ final class Element {
         }
     }
 
+    String codingScheme() {
+        return scheme.orElse(Parties.EIC_SCHEME);
+    }
+
     String eic() {
-        if (!scheme.orElse("A01").equals("A01")) {
+        if (!codingScheme().equals(Parties.EIC_SCHEME)) {
             throw fault("its codingScheme must be A01, for an EIC");
         }
         return as(Parties::eic);

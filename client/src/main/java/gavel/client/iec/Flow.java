@@ -35,6 +35,15 @@ record Flow(String from, String to, Interval time) {
         });
     }
 
+    /** From the first start to the last end, in a listing that has such lots. */
+    static Interval span(Listing listing) {
+        return listing.lots().stream()
+                .flatMap(lot -> of(lot).stream())
+                .map(Flow::time)
+                .reduce(Interval::spanning)
+                .orElseThrow();
+    }
+
     static boolean isBorder(String text) {
         return BORDER.matcher(text).matches();
     }
@@ -47,12 +56,13 @@ record Flow(String from, String to, Interval time) {
         return from + "_" + to + "_" + START.format(time.start()) + "_" + time.minutes();
     }
 
-    Product offering(int mw) {
+    Product offering(int mw, Optional<String> contract) {
         return new Product(
                 Optional.of(mw),
                 Math.toIntExact(time.minutes()),
                 Optional.of(time.start().atOffset(ZoneOffset.UTC).toString()),
                 Optional.of(border()),
-                Optional.empty());
+                Optional.empty(),
+                contract);
     }
 }

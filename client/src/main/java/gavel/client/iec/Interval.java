@@ -22,6 +22,10 @@ record Interval(Instant start, Instant end) {
         return !other.start.isBefore(start) && !other.end.isAfter(end);
     }
 
+    boolean overlaps(Interval other) {
+        return start.isBefore(other.end) && other.start.isBefore(end);
+    }
+
     Interval spanning(Interval other) {
         return new Interval(
                 start.isBefore(other.start) ? start : other.start, end.isAfter(other.end) ? end : other.end);

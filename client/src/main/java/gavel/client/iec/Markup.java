@@ -21,6 +21,8 @@ final class Markup {
     private final StringWriter text = new StringWriter();
     private final XMLStreamWriter xml;
 
+    record Party(String scheme, String code, Optional<String> role) {}
+
     private interface Step {
         void take() throws XMLStreamException;
     }
@@ -59,16 +61,25 @@ final class Markup {
     }
 
     Markup eic(String name, String code) {
+        return coded(name, Parties.EIC_SCHEME, code);
+    }
+
+    private Markup coded(String name, String scheme, String code) {
         return line(() -> {
             xml.writeStartElement(name);
-            xml.writeAttribute("codingScheme", "A01");
+            xml.writeAttribute("codingScheme", scheme);
             xml.writeCharacters(code);
             xml.writeEndElement();
         });
     }
 
     Markup party(String part, String code, String role) {
-        return eic(part + "_MarketParticipant.mRID", code).add(part + "_MarketParticipant.marketRole.type", role);
+        return party(part, new Party(Parties.EIC_SCHEME, code, Optional.of(role)));
+    }
+
+    Markup party(String part, Party party) {
+        return coded(part + "_MarketParticipant.mRID", party.scheme(), party.code())
+                .add(part + "_MarketParticipant.marketRole.type", party.role());
     }
 
     Markup created(Instant time) {

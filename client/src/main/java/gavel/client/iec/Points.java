@@ -1,6 +1,5 @@
 package gavel.client.iec;
 
-import gavel.sheet.Texts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,17 +10,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /** Reads the time series of one document, and gives each step of time its point. */
 final class Points {
     record Point(Flow flow, Element values) {}
-
-    private static final Pattern CLOCK_STEP = Pattern.compile("PT([1-9][0-9]{0,5}[MH])");
-
-    /** The fewest and the most days in a step of the calendar. A change of the clocks may add or take an hour. */
-    private static final Map<String, List<Integer>> CALENDAR_STEPS =
-            Map.of("P1D", List.of(1, 1), "P7D", List.of(7, 7), "P1M", List.of(28, 31), "P1Y", List.of(365, 366));
 
     private static final Set<String> OF_A_PERIOD = Set.of("timeInterval", "resolution", "Point");
 
@@ -57,7 +49,8 @@ final class Points {
             period.allowOnly(OF_A_PERIOD);
             Interval time = Interval.in(period.one("timeInterval"));
             claim(owner + " " + from + to, period, time);
-            Duration step = Duration.ofMinutes(stepMinutes(period.one("resolution"), time.minutes()));
+            Duration step =
+                    Duration.ofMinutes(period.one("resolution").as(text -> Resolution.minutes(text, time.minutes())));
             Instant start = time.start();
             for (Element values : byStep(period, time.minutes() / step.toMinutes(), holds)) {
                 points.add(new Point(new Flow(from, to, new Interval(start, start.plus(step))), values));
@@ -77,27 +70,6 @@ final class Points {
             throw period.fault("it overlaps an earlier period of the same border");
         }
         ends.put(time.start(), time.end());
-    }
-
-    private static long stepMinutes(Element resolution, long periodMinutes) {
-        List<Integer> days = CALENDAR_STEPS.get(resolution.text());
-        if (days != null) {
-            if (periodMinutes < Duration.ofDays(days.getFirst()).minusHours(1).toMinutes()
-                    || periodMinutes
-                            > Duration.ofDays(days.getLast()).plusHours(1).toMinutes()) {
-                throw resolution.fault(
-                        "the length of such a step depends on the time zone, so give each its own Period");
-            }
-            return periodMinutes;
-        }
-        if (!CLOCK_STEP.matcher(resolution.text()).matches()) {
-            throw resolution.fault(Texts.quote(resolution.text()) + " is not a step such as PT15M, PT60M or P1D");
-        }
-        long minutes = Duration.parse(resolution.text()).toMinutes();
-        if (periodMinutes % minutes != 0) {
-            throw resolution.fault("the period of " + periodMinutes + " minutes is not a whole number of such steps");
-        }
-        return minutes;
     }
 
     /** @param holds whether a point holds until the next, as in curve type A03 */

@@ -5,11 +5,13 @@ import gavel.client.read.LotRows;
 import gavel.client.trader.Award;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.Product;
 import gavel.protocol.tally.LotResult;
 import gavel.sheet.Mistakes;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,8 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,15 +47,26 @@ public final class ResultDocuments {
     private record Point(Flow flow, int mw, Optional<Money> price, Optional<Award.Part> bid) {}
 
     /** @param rank tells a lot's bids with no reference apart */
-    private record Series(String owner, int rank, String border) {}
+    private record Series(String owner, int rank, Track track) {
+        String border() {
+            return track.border();
+        }
+    }
 
-    private static final Comparator<Series> ORDER =
-            Comparator.comparing(Series::owner).thenComparing(Series::border).thenComparingInt(Series::rank);
+    /** Lots of one border and contract type, of which no two overlap. A series has one value at a time. */
+    private record Track(String border, String contractType, int number) {}
+
+    private static final Comparator<Series> ORDER = Comparator.comparing(Series::owner)
+            .thenComparing(Series::border)
+            .thenComparing(series -> series.track().contractType())
+            .thenComparingInt(series -> series.track().number())
+            .thenComparingInt(Series::rank);
 
     private final Digest auction;
     private final Listing listing;
     private final String exchange;
     private final Map<String, Flow> flows = new HashMap<>();
+    private final Map<String, Track> tracks = new HashMap<>();
     private final Interval period;
 
     /** Throws unless a document can describe every lot. */
@@ -70,10 +86,31 @@ public final class ResultDocuments {
             throw new IllegalArgumentException(
                     "no document can name an auction in over " + Markup.MAX_ID + " characters");
         }
-        period = flows.values().stream()
-                .map(Flow::time)
-                .reduce(Interval::spanning)
-                .orElseThrow();
+        period = Flow.span(listing);
+        listing.lots().stream()
+                .collect(Collectors.groupingBy(lot -> new Track(
+                        flow(lot.name()).border(),
+                        lot.product().flatMap(Product::contract).orElseGet(this::usualContractType),
+                        0)))
+                .forEach(this::lay);
+    }
+
+    /** Gives each lot the first track that is free at its start. */
+    private void lay(Track first, List<Listing.Lot> lots) {
+        Queue<Map.Entry<Instant, Integer>> taken = new PriorityQueue<>(Map.Entry.comparingByKey());
+        Queue<Integer> free = new PriorityQueue<>();
+        lots.stream()
+                .map(Listing.Lot::name)
+                .sorted(Comparator.comparing(lot -> flow(lot).time().start()))
+                .forEachOrdered(lot -> {
+                    Interval time = flow(lot).time();
+                    while (!taken.isEmpty() && !taken.element().getKey().isAfter(time.start())) {
+                        free.add(taken.remove().getValue());
+                    }
+                    int number = free.isEmpty() ? taken.size() : free.remove();
+                    taken.add(Map.entry(time.end(), number));
+                    tracks.put(lot, new Track(first.border(), first.contractType(), number));
+                });
     }
 
     /** Whether documents can describe this auction. */
@@ -89,8 +126,10 @@ public final class ResultDocuments {
             Flow flow = flow(award.lot().name());
             Map<String, Integer> ranks = new HashMap<>();
             for (Award.Part bid : award.bids()) {
-                Series series =
-                        new Series(bid.reference(), ranks.merge(bid.reference(), 1, Integer::sum), flow.border());
+                Series series = new Series(
+                        bid.reference(),
+                        ranks.merge(bid.reference(), 1, Integer::sum),
+                        track(award.lot().name()));
                 all.computeIfAbsent(series, _ -> new ArrayList<>())
                         .add(new Point(flow, bid.filled().orElseThrow(), Optional.of(award.price()), Optional.of(bid)));
             }
@@ -104,7 +143,7 @@ public final class ResultDocuments {
                             .filter(it -> !it.isEmpty() && it.equals(Markup.fitted(it, Markup.MAX_ID))));
             areas(xml.add("auction.mRID", listing.name()), points)
                     .add("marketAgreement.mRID", contract(account, series.border()))
-                    .add("marketAgreement.type", contractType());
+                    .add("marketAgreement.type", series.track().contractType());
             curve(xml, "Measurement", "amount_Price.amount", points);
         });
     }
@@ -117,7 +156,7 @@ public final class ResultDocuments {
     public Stream<byte[]> totalAllocation(String receiver, Map<String, String> codes, Stream<Share> shares) {
         Map<Series, List<Point>> all = new TreeMap<>(ORDER);
         shares.forEachOrdered(share -> all.computeIfAbsent(
-                        new Series(share.account(), 0, flow(share.lot()).border()), _ -> new ArrayList<>())
+                        new Series(share.account(), 0, track(share.lot())), _ -> new ArrayList<>())
                 .add(new Point(flow(share.lot()), share.mw(), Optional.of(share.price()), Optional.empty())));
         Mistakes.throwIfAny(
                 "the total allocation result names each winner by its EIC, and the register of parties has none for",
@@ -137,7 +176,7 @@ public final class ResultDocuments {
                             codes.getOrDefault(series.owner(), series.owner()))
                     .add("auction.mRID", listing.name());
             areas(xml, points)
-                    .add("contract_MarketAgreement.type", contractType())
+                    .add("contract_MarketAgreement.type", series.track().contractType())
                     .add("contract_MarketAgreement.mRID", contract(series.owner(), series.border()));
             curve(xml, "Measurement", "amount_Price.amount", points);
         });
@@ -149,14 +188,15 @@ public final class ResultDocuments {
         for (LotResult lot : results) {
             Flow flow = flow(lot.lot());
             int soldMw = lot.cleared().map(LotResult.Cleared::soldMw).orElse(0);
-            all.computeIfAbsent(new Series("", 0, flow.border()), _ -> new ArrayList<>())
+            all.computeIfAbsent(new Series("", 0, track(lot.lot())), _ -> new ArrayList<>())
                     .add(new Point(flow, soldMw, lot.price(), Optional.empty()));
         }
         Markup xml = heading("Publication", "publicationdocument:7:3", "A25", exchange, "A33");
-        return document(xml, all, (_, points) -> {
+        return document(xml, all, (series, points) -> {
             xml.add("auction.mRID", Optional.of(listing.name()).filter(name -> name.length() <= MAX_PUBLISHED_ID))
                     .add("auction.type", "A02");
-            areas(xml, points).add("contract_MarketAgreement.type", contractType());
+            areas(xml, points)
+                    .add("contract_MarketAgreement.type", series.track().contractType());
             curve(xml, "Measure", "price.amount", points);
         });
     }
@@ -180,8 +220,8 @@ public final class ResultDocuments {
         return ID.hash(auction, of).toString().substring(0, ID_DIGITS);
     }
 
-    /** Daily, weekly, monthly, yearly or else long-term, by the days that the auction spans. */
-    private String contractType() {
+    /** Where the offer names none: daily, weekly, monthly, yearly or else long-term, by the days that the auction spans. */
+    private String usualContractType() {
         long days = Math.round(period.minutes() / (double) Duration.ofDays(1).toMinutes());
         if (days <= 1) {
             return "A01";
@@ -197,6 +237,10 @@ public final class ResultDocuments {
 
     private Flow flow(String lot) {
         return Objects.requireNonNull(flows.get(lot));
+    }
+
+    private Track track(String lot) {
+        return Objects.requireNonNull(tracks.get(lot));
     }
 
     private Markup heading(String kind, String schema, String type, String receiver, String role) {
@@ -242,7 +286,11 @@ public final class ResultDocuments {
             xml.open("Period")
                     .interval(
                             "timeInterval", first.spanning(run.getLast().flow().time()))
-                    .add("resolution", "PT" + first.minutes() + "M");
+                    .add(
+                            "resolution",
+                            Resolution.ofTheCalendar(first)
+                                    .map(Object::toString)
+                                    .orElse("PT" + first.minutes() + "M"));
             int position = 0;
             for (Point point : run) {
                 xml.open("Point")
@@ -257,14 +305,19 @@ public final class ResultDocuments {
         }
     }
 
-    /** A period has steps of one length, with no gap. */
+    /** A period has steps of one length, with no gap. A step of the calendar has one to itself. */
     private static List<List<Point>> runs(List<Point> points) {
         points.sort(Comparator.comparing(point -> point.flow().time().start()));
         List<List<Point>> runs = new ArrayList<>();
         Interval last = null;
         for (Point point : points) {
             Interval time = point.flow().time();
-            if (last == null || !last.end().equals(time.start()) || last.minutes() != time.minutes()) {
+            if (last == null
+                    || !last.end().equals(time.start())
+                    || last.minutes() != time.minutes()
+                    || Resolution.ofTheCalendar(last)
+                            .or(() -> Resolution.ofTheCalendar(time))
+                            .isPresent()) {
                 runs.add(new ArrayList<>());
             }
             runs.getLast().add(point);

@@ -1,6 +1,5 @@
 package gavel.client.iec;
 
-import gavel.client.trader.AccountFolder;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
@@ -11,100 +10,75 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.Arrays;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The revisions of one bid document that a folder may have sent. Each is a file with a hash of its bids. */
-final class Revisions {
+/** The revisions that a machine has been given of one document. Each is the name of an empty file, and none is ever forgotten. */
+record Revisions(Path folder) {
+    /** Stands for the bids of a revision of which none were sent. */
+    static final String NO_BIDS = "none";
+
+    static final int MOST = 999;
+
     private static final Domain DOCUMENT = new Domain("bid-document");
-
-    private final BidDocument document;
-    private final Path folder;
-    private final Path own;
-    private final byte[] bids;
-    private boolean isClaimed;
-
-    Revisions(AccountFolder account, BidDocument document) {
-        this.document = document;
-        // Some back offices give every day's document the same name.
-        this.folder = account.path()
-                .resolve("documents")
-                .resolve(hash(Stream.of(
-                        document.id().name(), document.period().start().toString())));
-        this.own = folder.resolve(String.valueOf(document.id().revision()));
-        this.bids = hash(document.wishes().stream()
-                        .map(it -> it.lot() + " " + it.amount() + " "
-                                + it.quantity().orElseThrow() + " " + it.reference())
-                        .sorted())
-                .getBytes(StandardCharsets.UTF_8);
-    }
-
-    /** Whether an earlier command may have sent these very bids, and no later revision. */
-    boolean isRepeat() {
-        return !isClaimed && latest() == document.id().revision() && hasSameBids();
-    }
+    private static final Pattern NAME = Pattern.compile("(\\d{1,3})_(\\w{64})_(\\d{1,12})_(\\d{1,12})_([a-z0-9]+).*");
 
     /**
-     * Comes before the sending, so that a crash cannot leave a revision of which the folder knows nothing.
-     *
-     * @param replaces whether the bids that it lacks are withdrawn, as a later revision needs
+     * @param auction the hash of its name, which a postponement keeps
+     * @param bids the hash of those that may have been sent
      */
-    void claim(boolean replaces) {
-        int revision = document.id().revision();
-        int latest = latest();
-        if (latest > revision) {
-            throw document.refusal(
-                    "it is revision %d, and this folder has sent revision %d".formatted(revision, latest));
+    record Given(int revision, String auction, Interval period, String bids) {
+        /** Some back offices give every document one name, and some exchanges every day's auction. */
+        boolean isFor(String otherAuction, Interval deliveries) {
+            return auction.equals(otherAuction) && period.overlaps(deliveries);
         }
-        if (latest > 0 && latest < revision && !replaces) {
-            throw document.refusal(
-                    "it replaces revision " + latest + ", so it must be set as a book, with 'gavel bid set'");
+
+        Given unsent() {
+            return new Given(revision, auction, period, NO_BIDS);
         }
-        if (latest < revision) {
-            DurableFiles.createSecret(own, bids);
-            isClaimed = true;
-        } else if (!hasSameBids()) {
-            throw document.refusal(
-                    "this folder has sent other bids as revision " + revision + ": raise its revisionNumber");
+
+        String fileName() {
+            return revision + "_" + auction + "_" + period.start().getEpochSecond() + "_"
+                    + period.end().getEpochSecond() + "_" + bids;
         }
     }
 
-    /** For when nothing came of the claim, so that the same revision can be corrected. */
-    void release() {
-        try {
-            if (isClaimed) {
-                Files.deleteIfExists(own);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private boolean hasSameBids() {
-        try {
-            return Arrays.equals(Files.readAllBytes(own), bids);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private int latest() {
+    /** The names of the files, in no order. */
+    List<String> files() {
         if (!Presence.exists(folder)) {
-            return 0;
+            return List.of();
         }
         try (Stream<Path> files = Files.list(folder)) {
-            return files.map(file -> String.valueOf(file.getFileName()))
-                    .filter(name -> name.matches("[0-9]{1,3}"))
-                    .map(Integer::valueOf)
-                    .reduce(0, Math::max);
+            return files.map(file -> String.valueOf(file.getFileName())).toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static String hash(Stream<String> lines) {
+    static Stream<Given> in(Stream<String> files) {
+        return files.map(NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new Given(
+                        Integer.parseInt(name.group(1)),
+                        name.group(2),
+                        new Interval(time(name.group(3)), time(name.group(4))),
+                        name.group(5)));
+    }
+
+    void add(String fileName) {
+        DurableFiles.writeSecret(folder.resolve(fileName), new byte[0]);
+    }
+
+    static String hash(String... lines) {
         MessageDigest hash = DOCUMENT.start();
-        lines.forEachOrdered(line -> hash.update((line + "\n").getBytes(StandardCharsets.UTF_8)));
+        Stream.of(lines).forEachOrdered(line -> hash.update((line + "\n").getBytes(StandardCharsets.UTF_8)));
         return Digest.read(hash.digest(), 0).toString();
+    }
+
+    private static Instant time(String seconds) {
+        return Instant.ofEpochSecond(Long.parseLong(seconds));
     }
 }

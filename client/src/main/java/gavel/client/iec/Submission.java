@@ -36,24 +36,27 @@ public final class Submission {
     private final String source;
     private final Path acknowledgement;
     private Optional<BidDocument.Id> id = Optional.empty();
+    private Markup.Party sender;
     private @Nullable BidDocument document;
-    private @Nullable Revisions revisions;
-    private boolean isRepeat;
+    private @Nullable RevisionClaim claim;
     private boolean isAnswered;
 
     /** Throws if the folder has no {@link Parties}. It writes only the folder and {@code acknowledgement}. */
     public Submission(AccountFolder folder, String source, Path acknowledgement) {
         this.folder = folder;
         this.parties = Parties.of(folder);
+        this.sender = new Markup.Party(Parties.EIC_SCHEME, parties.trader(), Optional.of(Parties.CAPACITY_TRADER));
         this.source = source;
         this.acknowledgement = acknowledgement;
     }
 
     public List<Wish> read(byte[] file) {
-        document = BidDocument.read(source, file, named -> id = Optional.of(named));
+        document = BidDocument.read(source, file, (named, from) -> {
+            id = Optional.of(named);
+            sender = from.orElse(sender);
+        });
         document.requireBetween(parties);
-        revisions = new Revisions(folder, document);
-        isRepeat = revisions.isRepeat();
+        claim = new RevisionClaim(folder, document);
         return document.wishes();
     }
 
@@ -64,9 +67,9 @@ public final class Submission {
         if (!isBook && read.wishes().isEmpty()) {
             throw read.refusal("it has no bids. To withdraw all of yours, use 'gavel bid set'");
         }
-        Objects.requireNonNull(revisions).claim(isBook);
+        Objects.requireNonNull(claim).make(listing, isBook);
         try {
-            if (!isRepeat) {
+            if (!isRepeat()) {
                 Files.deleteIfExists(acknowledgement);
             }
         } catch (IOException e) {
@@ -77,6 +80,8 @@ public final class Submission {
     /** Returns whether it wrote an acknowledgement. */
     public boolean answer(Outcome outcome) {
         isAnswered = true;
+        boolean isRepeat = isRepeat();
+        Objects.requireNonNull(claim).end(true);
         List<Outcome.Row> amiss =
                 outcome.rows().stream().filter(Outcome.Row::isAmiss).toList();
         if (outcome.conclusion() == Outcome.Conclusion.UNCONFIRMED || (isRepeat && !amiss.isEmpty())) {
@@ -114,14 +119,21 @@ public final class Submission {
      * @return whether it wrote an acknowledgement
      */
     public boolean abandon(Optional<String> refusal) {
-        if (isAnswered || isRepeat) {
+        if (isAnswered) {
             return false;
         }
-        if (revisions != null) {
-            revisions.release();
+        if (claim != null) {
+            claim.end(false);
+        }
+        if (isRepeat()) {
+            return false;
         }
         refusal.ifPresent(why -> write(heading().reason(REJECTED, why)));
         return refusal.isPresent();
+    }
+
+    private boolean isRepeat() {
+        return claim != null && claim.isRepeat();
     }
 
     private static String why(Outcome.Row row) {
@@ -133,7 +145,7 @@ public final class Submission {
                 .add("mRID", UUID.randomUUID().toString().replace("-", ""))
                 .created(Instant.now())
                 .party("sender", parties.exchange(), Parties.ALLOCATOR)
-                .party("receiver", parties.trader(), Parties.CAPACITY_TRADER)
+                .party("receiver", sender)
                 .add("received_MarketDocument.mRID", id.map(BidDocument.Id::name))
                 .add("received_MarketDocument.revisionNumber", id.map(BidDocument.Id::revision))
                 .add("received_MarketDocument.title", Markup.fitted(source, MAX_TITLE));

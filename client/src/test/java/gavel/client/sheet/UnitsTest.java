@@ -43,7 +43,7 @@ class UnitsTest {
             prices  | lot;amount (EUR/MW/15min);quantity~a;1;10                  | "eur/mw/15min"
             lots    | lot;reserve (EUR/MW/day);quantity~a;240;10                 | column reserve
             lots    | lot;reserve (EUR/MWh);quantity~a;1;10~b;1;                 | row 3, column reserve
-            lots    | lot;quantity;highest (EUR/kWh)~a;10;4                      | column highest
+            lots    | lot;reserve;quantity;highest (EUR/kWh)~a;1;10;4            | column highest
             credits | account;amount (EUR/day)~anna;1                            | "eur/day"
             """)
     void anotherUnitIsRefused(String layout, String file, String cause) {

@@ -2011,6 +2011,7 @@ components:
         deliveryStart: {type: string}
         border: {type: string}
         eic: {type: string}
+        contract: {type: string}
     Proof:
       {type: string, pattern: '^[0-9a-f]{256}$'}
     ProvedBlind:

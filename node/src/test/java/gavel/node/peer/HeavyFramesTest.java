@@ -166,7 +166,8 @@ class HeavyFramesTest {
                 1,
                 Optional.of("2027-03-01T00:00:01+01:00"),
                 Optional.of(name),
-                Optional.of("X".repeat(16)));
+                Optional.of("X".repeat(16)),
+                Optional.of("A07"));
         List<Listing.Lot> divisible = lots.stream()
                 .limit(Listing.MAX_LOTS_WITH_PRODUCTS)
                 .map(lot -> lot.with(longest))

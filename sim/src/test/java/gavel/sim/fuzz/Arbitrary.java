@@ -67,7 +67,8 @@ final class Arbitrary {
                                 dice.between(1, 60),
                                 perhaps("2027-03-01T00:00:00+01:00"),
                                 perhaps("FR>DE"),
-                                perhaps("10YFR-RTE------C"))),
+                                perhaps("10YFR-RTE------C"),
+                                perhaps("A07"))),
                 Map.entry(Roster.class, CLUSTER::roster),
                 Map.entry(Instruction.RosterV1.class, () -> {
                     Roster roster = CLUSTER.roster();
