@@ -55,6 +55,22 @@ class LateRefusalTest extends OnScriptedCluster {
     }
 
     @Test
+    void aBidWithNoRoomGetsItsFateWheneverAFurtherRefusalComes() {
+        Answers noRoom = Answers.all(1, new Answers.Refused(Reason.NO_ROOM, 0));
+        for (int lateMs = 500; lateMs < 15_000; lateMs += 250) {
+            connect();
+            client.keeps = _ -> client.kept.size() < 2;
+            client.script = _ -> noRoom;
+            CompletableFuture<Fate> fate = client.send(entry());
+            client.runMs(lateMs);
+            client.kept.getFirst().onAnswers(noRoom);
+            runUntilAfterClose(14_000);
+
+            assertThat(fate).as("after %d ms", lateMs).isCompleted();
+        }
+    }
+
+    @Test
     void oneValidatorWithAnExclusionSettlesALateBid() {
         assertThat(requestsForALateBid(servers.cluster.overlap(), slot -> slot)).isEqualTo(1);
     }

@@ -8,6 +8,7 @@ import gavel.protocol.lane.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -49,7 +50,7 @@ final class Parcels {
     private List<Parcel> open;
 
     /** Refused for a reason that is not final, and sent no further, while a request with a copy is still out. */
-    private final List<Parcel> doubted = new ArrayList<>(0);
+    private final List<Map.Entry<Parcel, Reason>> doubted = new ArrayList<>(0);
 
     /** Whether some validator may have put the entries in a batch without saying so. */
     private boolean maybeTaken;
@@ -152,7 +153,7 @@ final class Parcels {
             if (refusal.filter(Reason::isFinal).isPresent()) {
                 parcel.fate().complete(new Fate.Refused(refusal.get()));
             } else if (refusal.isPresent()) {
-                doubted.add(parcel);
+                doubted.add(Map.entry(parcel, refusal.get()));
             } else if (outOfTime) {
                 parcel.fate().complete(new Fate.Unknown());
             } else {
@@ -180,11 +181,13 @@ final class Parcels {
     }
 
     private void endDoubts(boolean copyMayBeOut) {
-        for (Parcel parcel : doubted) {
-            Reason reason = parcel.believedReason(
-                            routes.cluster(), routes.transport().monotonicNs())
-                    .orElseThrow();
-            parcel.fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Unknown(reason));
+        for (Map.Entry<Parcel, Reason> refused : doubted) {
+            // A late refusal makes the parcel wait anew for the rest, and takes nothing from the reason that was
+            // believed.
+            Reason reason = refused.getKey()
+                    .believedReason(routes.cluster(), routes.transport().monotonicNs())
+                    .orElse(refused.getValue());
+            refused.getKey().fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Unknown(reason));
         }
         doubted.clear();
     }
