@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import gavel.client.Futures;
 import gavel.client.exchange.Curtailing;
 import gavel.crypto.sign.SigningKey;
@@ -48,6 +49,11 @@ class CapacityCommandsTest extends Market {
                 .contains("charged,left,refunded", ",31,5.01,38.83,15,20.04,", ",30,5.01,37.57,15,18.78,");
         assertThat(ok("account winnings --csv"))
                 .contains("charge,left,refunded", ",61,76.40,30,38.82,", ",4,1.00,4,0.00,");
+        JsonNode bill = json("account winnings");
+        assertThat(bill.path("refunded").asText()).isEqualTo("38.82");
+        assertThat(ok("account winnings")).contains("owes " + bill.path("owed").asText());
+        assertThat(ok("exchange accounts --csv"))
+                .containsPattern("storm,[^,]+,[^,]+," + bill.path("owed").asText());
         assertThat(ok("auction results --csv")).contains("sold_mw,curtailed_to_mw", ",61,81,61,30,");
         assertThat(audit("honest").out())
                 .contains("Amended   2 lots", "1 lot by 2 orders, with 38.82 refunded", "PASSED");

@@ -171,7 +171,8 @@ final class Books {
             }
         }
 
-        record Shown(Digest auction, List<Charge> charges, String total) {}
+        /** @param total of what was charged, before any refund */
+        record Shown(Digest auction, List<Charge> charges, String total, String refunded) {}
 
         @Mixin
         private AuctionOption which;
@@ -188,6 +189,7 @@ final class Books {
                     .forEachOrdered(sale -> byAccount.merge(sale.account(), sale, Charge::plus));
             List<Charge> charges = List.copyOf(byAccount.values());
             String total = Words.sum(charges.stream().map(Charge::charged));
+            String refunded = Words.sum(charges.stream().map(Charge::refunded));
             Report<Charge> report = new Report<Charge>()
                     .column("account", Charge::account)
                     .column("lots", Charge::lots)
@@ -198,7 +200,7 @@ final class Books {
             }
             table.print(
                     this,
-                    new Shown(auction.id(), charges, total),
+                    new Shown(auction.id(), charges, total, refunded),
                     table.isText() ? report : report.exportOf(auction.id()),
                     charges,
                     "%s is settled: %s charged to %s.%s"
@@ -206,11 +208,7 @@ final class Books {
                                     auction.name(),
                                     total,
                                     Words.count(charges.size(), "account"),
-                                    curtailed
-                                            ? " Curtailments have refunded %s of that."
-                                                    .formatted(Words.sum(
-                                                            charges.stream().map(Charge::refunded)))
-                                            : ""));
+                                    curtailed ? " Curtailments have refunded %s of that.".formatted(refunded) : ""));
             return Exit.OK;
         }
 

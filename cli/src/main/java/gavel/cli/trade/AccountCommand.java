@@ -206,7 +206,8 @@ public final class AccountCommand {
                 Optional<Curtailment.Rest> curtailed,
                 List<Award.Part> bids) {}
 
-        record Bill(Digest auction, List<Won> lots, String owed) {}
+        /** @param owed what was charged, less what was refunded */
+        record Bill(Digest auction, List<Won> lots, String charged, String refunded, String owed) {}
 
         @Mixin
         private AuctionOption which;
@@ -234,12 +235,17 @@ public final class AccountCommand {
                                 .iterator());
                 note("Wrote the allocation result to " + document + ". It shows the MW won, before any curtailment.");
             }
-            String owed = Words.sum(won.stream().map(Award::charge));
+            Bill bill = new Bill(
+                    auction.id(),
+                    won.stream().map(Winnings::won).toList(),
+                    Words.sum(won.stream().map(Award::charge)),
+                    Words.sum(won.stream().map(Award::refund)),
+                    Words.sum(won.stream().map(award -> award.charge().minus(award.refund()))));
             boolean curtailed = won.stream().anyMatch(award -> award.curtailed().isPresent());
             Report<Award> report = report(trader.bids(auction).listing(), curtailed);
             table.print(
                     this,
-                    new Bill(auction.id(), won.stream().map(Winnings::won).toList(), owed),
+                    bill,
                     table.isText() ? report : report.exportOf(auction.id()),
                     won,
                     "%s won %s in %s and owes %s, which settlement takes from its funds.%s"
@@ -247,11 +253,10 @@ public final class AccountCommand {
                                     trader.name(),
                                     Words.count(won.size(), "lot"),
                                     auction.name(),
-                                    owed,
+                                    bill.owed(),
                                     curtailed
-                                            ? " Curtailments have refunded %s of that."
-                                                    .formatted(Words.sum(
-                                                            won.stream().map(Award::refund)))
+                                            ? " That is %s less the %s that curtailments have refunded."
+                                                    .formatted(bill.charged(), bill.refunded())
                                             : ""));
             return Exit.OK;
         }
