@@ -152,7 +152,11 @@ final class Verdicts {
         }
         // Until its commit is known, a book's line shows the bid from before.
         return own.or(() -> line.top().filter(top -> says(top, step)))
-                .or(() -> line.shown().filter(_ -> doubt.isEmpty()))
+                .or(() -> view.voidLine(line.id())
+                        .filter(_ -> hasLostItsLot(step))
+                        .orElse(line)
+                        .shown()
+                        .filter(_ -> doubt.isEmpty()))
                 .map(word ->
                         view.isVoid(word) ? view.voidLine(word.id).orElse(line).bid(word) : line.bid(word));
     }
@@ -165,7 +169,7 @@ final class Verdicts {
                 .isPresent();
         boolean holds = isSettled && tops.stream().allMatch(top -> says(top, step));
         Optional<String> whyVoid = own.or(() -> view.voidLine(line.id())
-                        .filter(_ -> tops.isEmpty() && doubt.isEmpty())
+                        .filter(_ -> (tops.isEmpty() || hasLostItsLot(step)) && doubt.isEmpty())
                         .flatMap(LineView::shown))
                 .flatMap(view::whyVoid);
         if (view.auction().stage() == Stage.CANCELLED
@@ -191,6 +195,10 @@ final class Verdicts {
             return new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
         }
         return new Judged(Verdict.UNCONFIRMED, isSettled ? CONTESTED : unreceipted(own));
+    }
+
+    private boolean hasLostItsLot(Step step) {
+        return step.action() != Action.WITHDRAW && view.present().isWithdrawn(step.lot());
     }
 
     /** The retry of a change is judged by its first try, if that counts and the retry was refused, as at the close. */
