@@ -1,8 +1,10 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.cli.Market.Ran;
 import gavel.client.Futures;
 import gavel.client.clock.Times;
 import gavel.client.trader.AccountFolder;
@@ -10,6 +12,7 @@ import gavel.client.trader.Bids;
 import gavel.client.trader.Caveats;
 import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome;
 import gavel.client.trader.Outcome.Conclusion;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
@@ -20,6 +23,7 @@ import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -169,6 +173,95 @@ class DirectInstructionsTest {
 
         Saved saved = player.during(Set.of(Weather.Fault.HELD), () -> Futures.join(put(bid("east", 1, 20))));
         assertThat(saved.alerts()).containsExactly(Caveats.overdraft(new Money(40_000)));
+    }
+
+    @Test
+    void aFolderThatCannotReadAnotherMachinesAmountsClaimsNothingOfTheFunds() throws Exception {
+        relistUnderALimit();
+        Path other = player.bareKey(player.home);
+        venue.ok("account", "new-key", "--account", player.home);
+        assertThat(player.run(player.home, "bid place south 9000").exit()).isZero();
+
+        Ran put = player.run(other, "bid put north 5000");
+        assertThat(put.exit()).isEqualTo(1);
+        assertThat(put.err()).contains("exposure is not known").doesNotContain("as of");
+    }
+
+    @Test
+    void norDoesOneThatIsFarBehindInThisAuctionOrAnother() throws Exception {
+        String side = player.listSide();
+        relistUnderALimit();
+        Bids inSide = new Trader(venue.newClient(), AccountFolder.open(player.home))
+                .bids(Futures.await(venue.client().reader().auction(side)));
+        List<Put> withdrawals = IntStream.rangeClosed(1, 4_200)
+                .mapToObj(line -> Put.withdrawal("west", "" + line))
+                .toList();
+        assertSaved(inSide.put(withdrawals, Consent.NONE));
+        assertThat(player.run(player.bareKey(player.home), "bid put north 50").err())
+                .doesNotContain("as of");
+
+        assertSaved(new Trader(venue.newClient(), AccountFolder.open(player.home))
+                .bids(player.auction())
+                .put(
+                        IntStream.rangeClosed(1, 4_200)
+                                .mapToObj(line -> Put.bid(wish("south", line, 2)))
+                                .toList(),
+                        Consent.NONE));
+        venue.ok("exchange", "cancel", side, "--reason", "Fog");
+        Path other = player.bareKey(player.home);
+        assertThat(player.run(other, "bid withdraw north").exit())
+                .as(player::story)
+                .isZero();
+        assertThat(player.run(other, "bid put north 50").err()).doesNotContain("as of");
+    }
+
+    @Test
+    void itNamesAnOutboxThatCannotBeRead() throws Exception {
+        assertSaved(put(bid("north", 1, 20)));
+        Path outbox = player.home
+                .resolve("auctions")
+                .resolve(player.auction().id().toString())
+                .resolve("outbox");
+        player.postpone(Player.LOTS);
+        Files.delete(outbox);
+        Files.createSymbolicLink(outbox, outbox);
+
+        Ran put = player.run(player.home, "bid put north 30");
+        assertThat(put.exit()).isEqualTo(1);
+        assertThat(put.err()).contains(outbox + " cannot be read");
+    }
+
+    @Test
+    void aProgramOfBooksTurnsToItsNewKeyAfterARefusal() throws Exception {
+        venue.ok("account", "new-key", "--account", player.home);
+        List<Wish> book = List.of(wish("north", 1, 50));
+        assertSaved(bids.putBook(book, Consent.NONE));
+        venue.ok(
+                "exchange",
+                "change-key",
+                player.name,
+                AccountFolder.open(player.home).keys().getFirst().verifyingKey(),
+                "--revoke");
+        venue.weather.asked.clear();
+
+        assertThatThrownBy(() -> Futures.join(bids.putBook(book, Consent.NONE))).hasMessageContaining("revoked");
+        Eventually.eventually(() -> assertThat(venue.weather.asked).anyMatch(path -> path.startsWith("/v1/roll")));
+        Eventually.eventually(() -> assertThatCode(() -> assertSaved(bids.putBook(book, Consent.NONE)))
+                .doesNotThrowAnyException());
+        assertThat(player.charged()).containsExactly("north 50");
+    }
+
+    @Test
+    void aBooksRowOnALotThatIsWithdrawnMeanwhileIsToldSo() {
+        Outcome outcome = bids.set(
+                List.of(wish("north", 1, 50), wish("south", 1, 60)),
+                Consent.NONE,
+                (_, _) -> venue.ok("exchange", "withdraw-lots", player.auction().id(), "south"));
+
+        assertThat(outcome.rows())
+                .map(Outcome.Row::why)
+                .containsExactly(Optional.empty(), Optional.of("the exchange withdrew its lot"));
+        assertThat(outcome.bids()).map(OwnBid::lot).containsExactly("north", "south");
     }
 
     private void relistUnderALimit() {

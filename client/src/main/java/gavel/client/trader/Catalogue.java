@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ final class Catalogue {
     /** An auction moves in the cluster's list until it ends, so two may have been heard at one position. */
     private final Map<Digest, Integer> positions = new HashMap<>();
 
-    private final Set<AuctionInfo> written = new HashSet<>();
+    /** Each auction as the file has it. */
+    private final Map<Digest, AuctionInfo> written = new HashMap<>();
     /** The positions at which an auction has been heard to have ended. */
     private final BitSet endedAt = new BitSet();
 
@@ -89,13 +91,22 @@ final class Catalogue {
         return positions.containsKey(id);
     }
 
-    synchronized Fact.Admitted admitted() {
+    /** To the auctions that have not ended. */
+    Fact.Admitted admitted() {
+        return admitted(auction -> !auction.hasEnded());
+    }
+
+    /** To those that draw on the funds. A settled one does until the account is read again, since only that shows its charge. */
+    List<AccountInfo.Admission> drawing() {
+        return admitted(auction -> auction.stage() != Stage.CANCELLED).admissions();
+    }
+
+    private synchronized Fact.Admitted admitted(Predicate<AuctionInfo> such) {
         catchUp();
         return new Fact.Admitted(
                 admitted.deposit(),
                 admitted.admissions().stream()
-                        .filter(it -> !auctions.containsKey(it.auction())
-                                || !auction(it.auction()).hasEnded())
+                        .filter(it -> heard(it.auction()).stream().allMatch(such))
                         .toList());
     }
 
@@ -129,13 +140,14 @@ final class Catalogue {
      * cancelled listing of another. So a settlement is final, and nothing else changes a name.
      */
     synchronized void hear(AuctionInfo news) {
-        auctions.merge(
-                news.id(),
-                news,
-                (old, _) -> PROGRESS.compare(old, news) < 0
-                                && (isSettled(news) || news.name().equals(old.name()))
-                        ? news
-                        : old);
+        auctions.merge(news.id(), news, Catalogue::later);
+    }
+
+    private static AuctionInfo later(AuctionInfo old, AuctionInfo news) {
+        return PROGRESS.compare(old, news) < 0
+                        && (isSettled(news) || news.name().equals(old.name()))
+                ? news
+                : old;
     }
 
     private static boolean isSettled(AuctionInfo auction) {
@@ -159,22 +171,29 @@ final class Catalogue {
     private synchronized void hear(int first, List<AuctionInfo> listed) {
         catchUp();
         for (int i = 0; i < listed.size(); i++) {
-            if (!written.contains(listed.get(i))) {
-                keep(new Fact.Heard(first + i, listed.get(i)));
+            AuctionInfo news = listed.get(i);
+            AuctionInfo old = written.get(news.id());
+            if (old == null || !later(old, news).equals(old) || (news.hasEnded() && !endedAt.get(first + i))) {
+                keep(new Fact.Heard(first + i, news));
             }
         }
-        var _ = journal.flush();
+        flush();
     }
 
-    /** Whether it has just these admissions. Withdrawn lots aside, since the auctions tell of those. */
-    boolean has(AccountInfo account) {
+    /** Hears the account only if that changes nothing in the auctions that have not ended, and says whether it did. */
+    synchronized boolean hearIfKnown(AccountInfo account) {
+        // The auctions tell of withdrawn lots.
         Function<AccountInfo.Admission, ?> terms = it -> List.of(it.auction(), it.key(), it.funds());
         Fact.Admitted known = admitted();
-        return known.deposit().equals(account.balance().deposit())
+        boolean isKnown = known.deposit().equals(account.balance().deposit())
                 && known.admissions().stream()
                         .map(terms)
                         .toList()
                         .equals(account.admissions().stream().map(terms).toList());
+        if (isKnown && !known.equals(admitted)) {
+            hear(account);
+        }
+        return isKnown;
     }
 
     synchronized void hear(AccountInfo account) {
@@ -183,7 +202,19 @@ final class Catalogue {
         if (!news.equals(admitted)) {
             keep(news);
         }
-        var _ = journal.flush();
+        flush();
+    }
+
+    /** Each change of an auction or the account repeats all of it, so the file is rid of the earlier forms as they add up. */
+    private void flush() {
+        if (journal.hasKept() && journal.flush().isEmpty()) {
+            journal.shrink(() -> {
+                catchUp();
+                Stream<Fact> heard = written.values().stream()
+                        .map(it -> new Fact.Heard(Objects.requireNonNull(positions.get(it.id())), it));
+                return Stream.concat(heard, Stream.of(admitted)).toList();
+            });
+        }
     }
 
     /** It is empty until the listing's own position is known. */
@@ -213,7 +244,7 @@ final class Catalogue {
     private void apply(Fact fact) {
         if (fact instanceof Fact.Heard(int position, AuctionInfo auction)) {
             hear(auction);
-            written.add(auction);
+            written.merge(auction.id(), auction, Catalogue::later);
             endedAt.set(position, endedAt.get(position) || auction.hasEnded());
             if (auction.hasEnded() || !hasPosition(auction.id())) {
                 positions.put(auction.id(), position);

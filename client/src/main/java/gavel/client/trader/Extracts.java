@@ -104,7 +104,7 @@ record Extracts(Trader trader) {
      */
     boolean hearPushed(Extract extract) {
         return hearAuctions(extract)
-                .filter(account -> trader.catalogue.has(account) || read(0).isPresent())
+                .filter(account -> trader.catalogue.hearIfKnown(account) || read(0).isPresent())
                 .isPresent();
     }
 

@@ -72,10 +72,18 @@ public sealed interface Fact {
      *
      * @param at when that time had passed
      * @param voided the keys whose entries are out of the listing
+     * @param partial present if it asked for less than all that stands
      * @param unshown how many entries the folder lacks, if the listing is from before lines
      */
     @Tag(8)
-    record Read(long timeNs, Moment at, List<VerifyingKey> voided, boolean hasLines, int unshown) implements Fact {
+    record Read(
+            long timeNs,
+            Moment at,
+            List<VerifyingKey> voided,
+            boolean hasLines,
+            @Added Optional<Boolean> partial,
+            int unshown)
+            implements Fact {
         TimeBounds time() {
             return new TimeBounds(at, timeNs, timeNs);
         }

@@ -25,7 +25,15 @@ import java.util.stream.Stream;
  */
 final class Holdings {
     /** What one line puts at stake. */
-    record Stake(String lot, Optional<Ask> ask, Money deposit) {}
+    record Stake(Optional<Ask> ask, Money deposit) {
+        static Stake of(Word word) {
+            return new Stake(word.amount, word.deposit);
+        }
+
+        static Stake of(Draft draft) {
+            return new Stake(draft.amount(), draft.deposit());
+        }
+    }
 
     private final Words listing;
     private final Map<LineId, Long> depositCents = new HashMap<>();
@@ -79,28 +87,34 @@ final class Holdings {
     }
 
     /** The most that the line can hold, whichever of its entries in doubt arrive. */
-    long depositCents(LineId id) {
-        return possibleTops(id).stream()
-                .mapToLong(word -> word.deposit.cents())
-                .max()
-                .orElse(0);
+    private long depositCents(LineId id) {
+        return mostDepositCents(possibleTops(id).stream().map(Stake::of).toList());
     }
 
-    /** What these lines would hold if they were the only ones, as after a book. */
-    BigInteger centsOf(Stream<Stake> lines) {
-        if (!listing.hasLimit()) {
-            return sum(lines.mapToLong(line -> line.deposit().cents()));
-        }
-        Map<String, List<Ask>> byLot = lines.collect(Collectors.groupingBy(
-                Stake::lot, Collectors.flatMapping(line -> line.ask().stream(), Collectors.toList())));
-        return sum(byLot.entrySet().parallelStream().mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue())));
+    /** The most that a lot's lines can hold, whichever of its stakes stands on each. */
+    BigInteger mostCents(String lot, Collection<List<Stake>> lines) {
+        return listing.hasLimit()
+                ? BigInteger.valueOf(worstExposureCents(lot, lines))
+                : sum(lines.stream().mapToLong(Holdings::mostDepositCents));
     }
 
-    /** For every line, the words that may prove to be its last, highest first. */
-    Map<LineId, List<Word>> possibleTops() {
-        return listing.lines().lots().stream()
-                .flatMap(lot -> listing.on(lot).keySet().stream().map(line -> new LineId(lot, line)))
-                .collect(Collectors.toMap(id -> id, this::possibleTops));
+    /** What these lines would hold if they were the only ones, as after a whole book. */
+    BigInteger centsOf(List<Draft> drafts) {
+        Map<String, List<List<Stake>>> byLot = drafts.stream()
+                .collect(Collectors.groupingBy(
+                        draft -> draft.id().lot(),
+                        Collectors.mapping(draft -> List.of(Stake.of(draft)), Collectors.toList())));
+        return byLot.entrySet().parallelStream()
+                .map(lot -> mostCents(lot.getKey(), lot.getValue()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    static List<Stake> either(List<Stake> some, List<Stake> others) {
+        return Stream.concat(some.stream(), others.stream()).toList();
+    }
+
+    private static long mostDepositCents(List<Stake> line) {
+        return line.stream().mapToLong(stake -> stake.deposit().cents()).max().orElse(0);
     }
 
     /**
@@ -115,33 +129,45 @@ final class Holdings {
         return sum(rises.map(cents -> net ? cents : Math.max(0, cents)));
     }
 
+    /** Under a credit limit, the exposure once the drafts count, if the folder can then read every amount. */
+    Optional<Money> exposureAfter(List<Draft> drafts, boolean areAWholeBook) {
+        if (!listing.hasLimit()) {
+            return Optional.empty();
+        } else if (areAWholeBook) {
+            return Optional.of(Funds.capped(centsOf(drafts)));
+        }
+        return drafts.stream().map(Draft::id).collect(Collectors.toSet()).containsAll(unknown())
+                ? Optional.of(Funds.capped(cents().add(rise(drafts, true))))
+                : Optional.empty();
+    }
+
     private static BigInteger sum(LongStream cents) {
         return cents.mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     private LongStream exposureRises(Collection<Draft> drafts, boolean allArrive) {
-        Map<String, Map<Line, List<Ask>>> byLot = new HashMap<>();
-        drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), this::possibleAsks)
+        Map<String, Map<Line, List<Stake>>> byLot = new HashMap<>();
+        drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), this::possibleStakes)
                 .merge(
                         draft.id().line(),
-                        draft.amount().stream().toList(),
-                        (before, after) -> allArrive
-                                ? after
-                                : Stream.concat(before.stream(), after.stream()).toList()));
+                        List.of(Stake.of(draft)),
+                        (before, after) -> allArrive ? after : either(before, after)));
         return byLot.entrySet().parallelStream()
-                .mapToLong(lot -> worstExposureCents(lot.getKey(), lot.getValue()) - exposureCents(lot.getKey()));
+                .mapToLong(
+                        lot -> worstExposureCents(lot.getKey(), lot.getValue().values()) - exposureCents(lot.getKey()));
     }
 
     private long exposureCents(String lot) {
-        return worstExposureCents(lot, possibleAsks(lot));
+        return worstExposureCents(lot, possibleStakes(lot).values());
     }
 
     /** Whichever of its asks stands on each line. At each price a line counts with the most that any of them asks for there. */
-    private long worstExposureCents(String lot, Map<Line, List<Ask>> lines) {
+    private long worstExposureCents(String lot, Collection<List<Stake>> lines) {
         List<Ask> steps = new ArrayList<>();
-        for (List<Ask> line : lines.values()) {
+        for (List<Stake> line : lines) {
             int most = 0;
             for (Ask ask : line.stream()
+                    .flatMap(stake -> stake.ask().stream())
                     .sorted(Comparator.comparing(Ask::price).reversed())
                     .toList()) {
                 int more = ask.quantity().orElse(1) - most;
@@ -168,7 +194,8 @@ final class Holdings {
         return possibleTops(id).stream().anyMatch(word -> !word.isWithdrawal() && word.amount.isEmpty());
     }
 
-    private List<Word> possibleTops(LineId id) {
+    /** The words that may prove to be its last, highest first. */
+    List<Word> possibleTops(LineId id) {
         return possibleTops(listing.on(id.lot()).getOrDefault(id.line(), List.of()));
     }
 
@@ -185,15 +212,12 @@ final class Holdings {
         return tops;
     }
 
-    private Map<Line, List<Ask>> possibleAsks(String lot) {
-        Map<Line, List<Ask>> asks = new HashMap<>();
+    private Map<Line, List<Stake>> possibleStakes(String lot) {
+        Map<Line, List<Stake>> stakes = new HashMap<>();
         listing.on(lot)
-                .forEach((line, words) -> asks.put(
-                        line,
-                        possibleTops(words).stream()
-                                .flatMap(word -> word.amount.stream())
-                                .toList()));
-        return asks;
+                .forEach((line, words) -> stakes.put(
+                        line, possibleTops(words).stream().map(Stake::of).toList()));
+        return stakes;
     }
 
     private <K> void hold(Map<K, Long> parts, K part, long cents) {

@@ -21,11 +21,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * A file of facts that only grows, and that several processes may share. Each write is one frame: a marker, the version, the
+ * A file of facts that grows at its end, and that several processes may share. Each write is one frame: a marker, the version, the
  * length twice, the facts and a checksum. A reader passes over whatever is not a whole frame, so a crash leaves nothing to
  * repair. Thread-safe.
  */
@@ -35,6 +36,7 @@ final class Journal {
     private static final int LENGTH_AT = Long.BYTES + Integer.BYTES;
     private static final int HEAD = LENGTH_AT + 2 * Integer.BYTES;
     private static final int CHECKSUM = Integer.BYTES;
+    private static final int NEVER_SHRINKS = 64 << 10;
 
     /** Every look asks for what is unread, and this tells without opening the file that there is nothing. */
     private record State(long length, long modifiedMs) {
@@ -52,6 +54,7 @@ final class Journal {
 
     private byte[] checksum = new byte[0];
     private State lastRead = new State(0, 0);
+    private long shrinksAbove = NEVER_SHRINKS;
     private volatile boolean damaged;
     private volatile Optional<String> unreadable = Optional.empty();
 
@@ -93,6 +96,24 @@ final class Journal {
     /** Puts a file with just these facts in its place. */
     static void replace(Path path, List<Fact> facts) {
         DurableFiles.writeSecret(path, frame(facts));
+    }
+
+    /**
+     * Puts the gist in the file's place, if the file is over twice as long. That may lose what another process is writing, so it is
+     * only for what can be read from the cluster again.
+     */
+    synchronized void shrink(Supplier<List<Fact>> gist) {
+        try {
+            if (Files.size(path) > shrinksAbove) {
+                byte[] frame = frame(gist.get());
+                shrinksAbove = 2L * frame.length + NEVER_SHRINKS;
+                if (Files.size(path) > shrinksAbove) {
+                    DurableFiles.writeSecret(path, frame);
+                }
+            }
+        } catch (IOException | UncheckedIOException _) {
+            // The long file says the same.
+        }
     }
 
     /** What others have written since the last call. Of a file that has been replaced it gives everything. */

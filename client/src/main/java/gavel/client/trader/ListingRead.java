@@ -77,10 +77,10 @@ record ListingRead(Trader trader, AuctionInfo auction) {
             boolean isIdle = shown.filter(Extracts.Shown::isPushed).isPresent()
                     && found.filter(this::isNoNews).isPresent();
             if (found.isEmpty()) {
-                var _ = trader.keys.withAny(
-                        key -> conclude(search(key, depth, terms, progress)).complete());
+                var _ = trader.keys.withAny(key ->
+                        conclude(search(key, depth, terms, progress), false).complete());
             } else if (!isIdle) {
-                var _ = conclude(keep(found.get(), terms));
+                var _ = conclude(keep(found.get(), terms), false);
             }
             // A search shows every certified entry, and began after the extract.
             holding.ifPresent(it -> advance(it.cursor(), recalls));
@@ -107,7 +107,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         int recalls = trader.stores.look(() -> store().words().recalls());
         Optional<FoundEntries> found = holding.flatMap(it -> take(shown, it));
         if (found.isPresent() && (auction.hasEnded() || !isNoNews(found.get()))) {
-            var _ = conclude(keep(found.get(), CompletableFuture.completedFuture(terms())));
+            var _ = conclude(keep(found.get(), CompletableFuture.completedFuture(terms())), false);
             store().keepLearnt();
         }
         holding.filter(_ -> found.isPresent()).ifPresent(it -> advance(it.cursor(), recalls));
@@ -343,14 +343,20 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     }
 
     /** Notes that the listing has been read, if it has. */
-    FoundEntries conclude(FoundEntries found) {
+    FoundEntries conclude(FoundEntries found, boolean isPartial) {
         List<Fact> facts = new ArrayList<>();
         int unshown = found.hasLines() ? 0 : found.entries().count();
         if (found.timeNs().isPresent()) {
             long timeNs = isInTheRush()
                     ? trader.client.clock().leastNs()
                     : Futures.join(trader.client.clock().checkedNs());
-            facts.add(new Fact.Read(timeNs, Moment.now(), List.copyOf(found.voided()), found.hasLines(), unshown));
+            facts.add(new Fact.Read(
+                    timeNs,
+                    Moment.now(),
+                    List.copyOf(found.voided()),
+                    found.hasLines(),
+                    Optional.of(true).filter(_ -> isPartial),
+                    unshown));
         }
         return trader.stores.look(() -> {
             facts.forEach(store()::learn);

@@ -31,7 +31,7 @@ record NarrowRead(ListingRead read, Set<String> lots, Revision since) {
             lacked = lackedSets(found, asked);
         }
         FoundEntries all = read.conclude(
-                lacked.isEmpty() ? found : search(key, Math.min(since.value(), Collections.min(lacked)), 0));
+                lacked.isEmpty() ? found : search(key, Math.min(since.value(), Collections.min(lacked)), 0), true);
         Omission swept = Omission.below(read.skipping(skipping -> skipping.lastBook(all)), IntStream.empty());
         return read.keepIfUnder(Skipping.FEW, key, swept, terms()).isPresent();
     }

@@ -37,8 +37,9 @@ final class OwnAuction {
         this.trader = trader;
         this.id = id;
         this.store = trader.stores.of(id);
-        this.sender = new Sender(trader.stores, store, () -> trader.client.bidding(id, info().closeNs(), shard()));
         this.survey = new Survey(trader, id);
+        this.sender =
+                new Sender(trader.stores, store, survey, () -> trader.client.bidding(id, info().closeNs(), shard()));
     }
 
     int shard() {
@@ -137,13 +138,21 @@ final class OwnAuction {
         return new ListingRead(trader, info()).isInTheRush();
     }
 
-    /** Under a credit limit, when the folder last had all of the account's bids, by the validators' time. It is 0 if it never has. */
+    /**
+     * Under a credit limit, when the folder last had all of the account's bids in every auction, by the validators' time. It is 0 if
+     * it never has, or cannot read them all.
+     */
     Optional<Long> fundsAsOfNs(View view) {
-        long readNs = view.present().lastRead().map(Fact.Read::timeNs).orElse(0L);
+        if (!view.present().hasLimit()) {
+            return Optional.empty();
+        }
+        Survey.Reading last = survey.last();
+        Funds funds = funds(last, Optional.empty());
+        long readNs =
+                funds.listings().stream().mapToLong(Words::wholeAsOfNs).min().orElse(0);
         long pushedNs =
                 trader.openWatch().map(watch -> watch.wholeNs().orElse(0)).orElse(0L);
-        return Optional.of(Math.max(readNs, pushedNs))
-                .filter(_ -> view.present().hasLimit());
+        return Optional.of(funds.holdsMore() || last.hidesExposure() ? 0 : Math.max(readNs, pushedNs));
     }
 
     /** Whether it was listed before 4.0.0. */
@@ -189,16 +198,11 @@ final class OwnAuction {
         Funds funds = funds(reading, Optional.empty());
         Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded() && !reading.isPartial());
         List<String> alerts = new ArrayList<>(moreAlerts);
-        excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft)
-                .ifPresent(alerts::add);
-        if ((funds.holdsMore() || reading.hidesExposure()) && !info().hasEnded()) {
-            alerts.add(Caveats.UNKNOWN_EXPOSURE);
-        }
+        alerts(view, reading, funds, excess).forEach(alerts::add);
         reading.refusal().map(Caveats::refused).ifPresent(alerts::add);
         if (view.isOpen() && view.present().all().isEmpty() && hasOldBids()) {
             alerts.add("the bids in the cancelled listing from before 4.0.0 are not carried over: send them anew");
         }
-        stores(view).flatMap(it -> it.unreadable().stream()).forEach(alerts::add);
         List<String> notes = new ArrayList<>(unwritten);
         if (view.present().unshown() > 0) {
             (info().hasEnded() ? notes : alerts)
@@ -222,16 +226,23 @@ final class OwnAuction {
     /** What the trader has to put right, by the folder and the last read. It costs the same however many bids there are. */
     List<String> alerts(View view) {
         Survey.Reading last = survey.last();
-        return Stream.of(
-                        Optional.of(view.auction())
+        Funds funds = funds(last, Optional.empty());
+        return Stream.concat(
+                        Stream.of(view.auction())
                                 .filter(info -> info.stage() == Stage.CANCELLED)
                                 .map(Command::cancelled),
-                        funds(last, Optional.empty())
-                                .excess()
-                                .filter(_ -> !view.auction().hasEnded())
-                                .map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft))
-                .flatMap(Optional::stream)
+                        alerts(view, last, funds, funds.excess().filter(_ -> !info().hasEnded())))
                 .toList();
+    }
+
+    /** Those that every answer has. */
+    private Stream<String> alerts(View view, Survey.Reading reading, Funds funds, Optional<Money> excess) {
+        return Stream.of(
+                        excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft).stream(),
+                        Stream.of(Caveats.UNKNOWN_EXPOSURE)
+                                .filter(_ -> (funds.holdsMore() || reading.hidesExposure()) && !info().hasEnded()),
+                        stores(view).flatMap(it -> it.unreadable().stream()))
+                .flatMap(some -> some);
     }
 
     /** Present under a credit limit, until the auction ends, if the folder can read every amount. */
@@ -251,7 +262,7 @@ final class OwnAuction {
     }
 
     private Funds funds(Survey.Reading reading, Optional<Digest> wanted) {
-        return Funds.of(trader.catalogue.admitted().admissions(), this::words, wanted, reading.unseen());
+        return Funds.of(trader.catalogue.drawing(), this::words, wanted, reading.unseen());
     }
 
     private Words words(Digest auction) {

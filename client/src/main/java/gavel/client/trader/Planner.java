@@ -246,30 +246,15 @@ final class Planner {
         if (!view.isOpen()) {
             return;
         }
-        Holdings held = view.present().holdings();
-        boolean isBook = request instanceof Request.Book;
-        boolean hasLimit = setting.terms().hasLimit();
-        rise = isBook
-                ? held.centsOf(drafts.stream()
-                                .map(draft -> new Holdings.Stake(draft.id().lot(), draft.amount(), draft.deposit())))
-                        .subtract(held.cents())
-                : held.rise(drafts, request.isABook());
-        Funds funds = isBook
-                ? setting.funds().forABookIn(view.present())
-                : request.isABook()
-                        ? setting.funds()
-                                .forAPartOf(view.present(), setting.terms().coveredBy(request))
-                        : setting.funds();
-        Optional<String> lack = funds.lack(rise, hasLimit);
-        lacksOnlyFunds = lack.isPresent() && mistakesByRow.isEmpty();
-        lack.ifPresent(this::mistake);
+        Funds.Claim claim = setting.funds().judge(view.present(), request, drafts);
+        rise = claim.riseCents();
+        lacksOnlyFunds = claim.lack().isPresent() && mistakesByRow.isEmpty();
+        claim.lack().ifPresent(this::mistake);
         setting.unreadExposure()
                 .filter(_ -> rise.signum() > 0)
                 .map(why -> Slip.about(Slip.Kind.UNREAD, "exposure", why))
                 .ifPresent(slip -> steps.replaceAll(step -> step.amount().isPresent() ? step.with(slip) : step));
-        if (hasLimit && (isBook || ids(drafts).containsAll(held.unknown()))) {
-            exposure = Optional.of(Funds.capped(held.cents().add(isBook ? rise : held.rise(drafts, true))));
-        }
+        exposure = view.present().holdings().exposureAfter(drafts, request instanceof Request.Book);
     }
 
     private Planned planned() {

@@ -13,8 +13,8 @@ import java.util.Optional;
  * @param rows one for each entry, in the instruction's order. A book has one, for its commit
  * @param overridesBeforeNs a saved row overrides all that was given for its line before this time of the validators'
  * @param fundsAsOfNs present under a credit limit, where a receipt says nothing of the funds. The alerts leave out what other machines
- *     have bid since that time, which is 0 if the folder has never read their bids
- * @param alerts what the trader has to put right, as far as the folder knows: a cancellation, or overspending
+ *     have bid since that time, which is 0 if the folder has not read all their bids
+ * @param alerts what the trader has to put right, as far as the folder knows, such as a cancellation or overspending
  */
 public record Saved(List<Row> rows, long overridesBeforeNs, Optional<Long> fundsAsOfNs, List<String> alerts) {
     public enum Verdict {

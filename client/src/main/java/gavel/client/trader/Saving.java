@@ -33,9 +33,6 @@ final class Saving {
     private final Moment sent = Moment.now();
     private long heardNs;
 
-    /** Whether one of the exchange's orders stopped a row. The next instruction should go by that. */
-    private boolean metAnOrder;
-
     Saving(OwnAuction auction, Caller caller, Command.Stored stored, Duration setAside) {
         this.auction = auction;
         this.caller = caller;
@@ -87,7 +84,7 @@ final class Saving {
     }
 
     private Saved saved(Supplier<List<Saved.Row>> judge) {
-        Saved saved = auction.look(view -> {
+        return auction.look(view -> {
             if (auction.history.isDue(view)) {
                 var _ = auction.history.letGoSoon();
             }
@@ -97,10 +94,6 @@ final class Saving {
                     auction.fundsAsOfNs(view),
                     auction.alerts(view));
         });
-        if (metAnOrder) {
-            var _ = auction.survey.start(Survey.Depth.TIME);
-        }
-        return saved;
     }
 
     private Saved.Row row(Committing.Sent commit) {
@@ -122,9 +115,6 @@ final class Saving {
     }
 
     private Saved.Row unreceipted(String lot, String line, Digest slot, Optional<Reason> against) {
-        metAnOrder |= against.filter(
-                        reason -> reason.isFinal() ? reason != Reason.CLOSED : reason == Reason.UNKNOWN_ACCOUNT)
-                .isPresent();
         boolean isFinal = against.filter(Reason::isFinal).isPresent();
         String why = against.map(reason -> (isFinal ? "" : "not taken so far: ") + reason.explanation())
                 .map(text -> against.get() == Reason.CANCELLED ? text + CUT_OFF : text)

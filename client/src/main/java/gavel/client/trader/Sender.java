@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.client.Futures;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.lane.Receipt;
@@ -44,6 +45,7 @@ final class Sender {
 
     private final Stores stores;
     private final Stores.Store store;
+    private final Survey survey;
     private final Supplier<Bidding> connect;
     private @Nullable Bidding bidding;
 
@@ -56,7 +58,8 @@ final class Sender {
     /** What this process has sealed and not yet sent. Sent as they are, they become targets for later bids' links. */
     private final Map<Digest, Prepared> linkable = new ConcurrentHashMap<>();
 
-    Sender(Stores stores, Stores.Store store, Supplier<Bidding> connect) {
+    Sender(Stores stores, Stores.Store store, Survey survey, Supplier<Bidding> connect) {
+        this.survey = survey;
         this.stores = stores;
         this.store = store;
         this.connect = connect;
@@ -108,12 +111,22 @@ final class Sender {
         collect();
     }
 
-    /** Sends a part of a set, waits as {@link #send} does, and then gives up. The folder learns nothing from it. */
+    /** Sends a part of a set, waits as {@link #send} does, and then gives up. The folder keeps none of the answers. */
     List<Fate> sendOnce(Entries entries, Progress progress, Duration patience) {
         List<CompletableFuture<Fate>> fates = bidding().sendChanges(entries);
         await(fates, progress, patience);
         fates.forEach(fate -> fate.complete(new Fate.Unknown()));
-        return fates.stream().map(CompletableFuture::join).toList();
+        List<Fate> answers = fates.stream().map(CompletableFuture::join).toList();
+        heed(answers.stream());
+        return answers;
+    }
+
+    /** If one of the exchange's orders has stopped an entry, the folder is out of date, and the next should go by that order. */
+    private void heed(Stream<Fate> fates) {
+        if (fates.flatMap(fate -> fate.against().stream())
+                .anyMatch(reason -> reason.isFinal() ? reason != Reason.CLOSED : reason == Reason.UNKNOWN_ACCOUNT)) {
+            var _ = survey.start(Survey.Depth.TIME);
+        }
     }
 
     /** Takes in the answers that have come. */
@@ -125,6 +138,7 @@ final class Sender {
             List<Answer> answers =
                     Stream.generate(arrived::poll).takeWhile(Objects::nonNull).toList();
             answers.forEach(answer -> onTheirWay.remove(answer.word()));
+            heed(answers.stream().map(Answer::fate));
             return learn(answers);
         });
     }

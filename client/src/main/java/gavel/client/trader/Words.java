@@ -54,6 +54,7 @@ final class Words {
     private Optional<Terms> terms = Optional.empty();
     private Optional<Fact.Read> lastRead = Optional.empty();
     private final Set<TimeBounds> readTimes = new LinkedHashSet<>();
+    private long wholeAsOfNs;
     private int completeAt = -1;
     private Edition rules = Edition.NEWEST;
     private boolean old;
@@ -123,7 +124,12 @@ final class Words {
         return lastRead;
     }
 
-    /** When each such read was made. */
+    /** The validators' time of the latest that showed all that stands, or 0. */
+    long wholeAsOfNs() {
+        return wholeAsOfNs;
+    }
+
+    /** When each read of a quorum was made. */
     Stream<TimeBounds> readTimes() {
         return readTimes.stream();
     }
@@ -366,6 +372,7 @@ final class Words {
                 lastRead =
                         lastRead.filter(last -> last.timeNs() > read.timeNs()).or(() -> Optional.of(read));
                 readTimes.add(read.time());
+                wholeAsOfNs = Math.max(wholeAsOfNs, read.partial().isEmpty() ? read.timeNs() : 0);
                 lines.books().stream()
                         .max(Comparator.comparing(Word::isProven).thenComparing(book -> book.precedence))
                         .ifPresent(book -> sets.releaseBelow(book).forEach(this::index));

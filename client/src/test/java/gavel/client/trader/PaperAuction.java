@@ -344,11 +344,7 @@ final class PaperAuction {
                     view.present().terms().orElseThrow(),
                     new KeySecrets(key, id),
                     Optional.empty(),
-                    new Funds(
-                            funds,
-                            view.present().holdings().cents(),
-                            false,
-                            List.of(new UncommittedBooks(view.present(), _ -> false))),
+                    new Funds(funds, view.present().holdings().cents(), false, List.of(view.present())),
                     new Timing(
                             new Caller() {
                                 @Override
@@ -422,6 +418,7 @@ final class PaperAuction {
                         Moment.UNKNOWN,
                         voided.getOrDefault(id, List.of()).stream().toList(),
                         true,
+                        Optional.empty(),
                         0));
                 cut.forEach((sent, receipt) -> {
                     if (sent.auction().equals(id)) {
