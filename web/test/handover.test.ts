@@ -47,8 +47,20 @@ test("a client follows two handovers, says so, and then needs no old validator",
 test("validators cannot lead a client on with a refused handover, or another cluster's", async (context) => {
   const file = join(folderWithTheFirstFile(context), "cluster.json");
   for (const proof of [proofOf("refused"), proofOf(second.id)]) {
-    assert.equal((await connect(file, assert.fail, answering(new Map([[first, proof]])))).cluster.id, first.id);
+    const told: string[] = [];
+    const { cluster } = await connect(file, (sentence) => told.push(sentence), answering(new Map([[first, proof]])));
+    assert.equal(cluster.id, first.id);
+    assert.deepEqual(told, [
+      `Cluster ${first.id} does not say whether it has handed over, so it is taken to be current.`,
+    ]);
   }
+});
+
+test("a root that has replaced the roster's key can hand over", () => {
+  const from = new Cluster(readFileSync(saved("by-root/cluster.json"), "utf8"));
+  const proof = decode(HandoverProof, proofOf(`by-root/${from.id}`));
+  assert.ok(proof.body[0]?.signers);
+  assert.notEqual(verifyHandover(from, proof).id, from.id);
 });
 
 test("no byte of a proof can be changed, and so no address", () => {

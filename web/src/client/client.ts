@@ -136,14 +136,17 @@ export class Client {
     return found;
   }
 
-  /** The proof of the cluster's handover, unless 2q - n validators say that it has made none. */
+  /** The proof of the cluster's handover, unless 2q - n validators say that it has made none. It throws if there is neither. */
   async handover(): Promise<HandoverProof | undefined> {
     const agreed = this.agreement();
     const found = await this.first(async (validator) => {
       const proof = await validator.handover();
       return proof || agreed("none") ? { proof } : undefined;
     });
-    return found?.proof;
+    if (found === undefined) {
+      throw new Error(`no ${this.cluster.overlap} validators agree, and none has a proof`);
+    }
+    return found.proof;
   }
 
   /** Asks a quorum for the validators' time, by which a `Sealer` dates its entries. Each call of `lines` renews it too. */

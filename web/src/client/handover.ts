@@ -19,6 +19,9 @@ const Body = list(
   record({
     command: Tag,
     issuedNs: long,
+    signers: added(
+      record({ content: Digest, last: hex(32), others: list(record({ key: hex(32), signature: hex(64) })) }),
+    ),
     content: Tag,
     height: long,
     instruction: Tag,

@@ -37,7 +37,7 @@ async function keep(proof: HandoverProof, path: string, tell: Tell): Promise<voi
  * A client of the file's cluster, or of the one that has taken over from it. Each handover's proof is kept beside the file, where
  * the `gavel` commands keep it too. A cluster that gives no answer in ten seconds is taken to be current.
  *
- * @param tell gets a sentence for each handover that is followed, and for each proof that cannot be read or kept
+ * @param tell gets a sentence for each handover that is followed or unknown, and for each proof that cannot be read or kept
  */
 export async function connect(file: string, tell: Tell = console.warn, transport = pinned) {
   let cluster = new Cluster(await readFile(file, "utf8"));
@@ -46,8 +46,12 @@ export async function connect(file: string, tell: Tell = console.warn, transport
     let next = await stored(cluster, path, tell);
     if (!next) {
       const client = new Client(cluster, transport);
-      const silence = setTimeout(PATIENCE_MS, undefined, { ref: false });
-      const proof = await Promise.race([client.handover().catch(() => undefined), silence]);
+      const silence = setTimeout(PATIENCE_MS, "unknown" as const, { ref: false });
+      const proof = await Promise.race([client.handover().catch(() => "unknown" as const), silence]);
+      if (proof === "unknown") {
+        tell(`Cluster ${cluster.id} does not say whether it has handed over, so it is taken to be current.`);
+        return { cluster, client };
+      }
       if (!proof) {
         return { cluster, client };
       }
