@@ -41,13 +41,18 @@ export const newQuestion = (): RollQuestion => ({
   mostEntries: 0,
 });
 
+/** The most that an extract has, over all its auctions. */
+const ENTRIES_IN_ALL = 32_768;
+
 const countOf = ({ chains }: Value<typeof Cursor>) => chains.reduce((sum, { count }) => sum + count, 0);
 
 /** Throws `Invalid` unless it answers the question, which must know no entries. */
 export function verifyExtract(cluster: Cluster, shard: number, question: RollQuestion, extract: Extract): Extract {
   const { serial, schedule, own, news, path, certificate } = extract;
+  let room = ENTRIES_IN_ALL;
   for (const [place, { cursor }] of (own?.holdings ?? []).entries()) {
-    const chains = countOf(cursor) <= question.mostEntries ? cursor.chains : [];
+    const chains = countOf(cursor) <= Math.min(question.mostEntries, room) ? cursor.chains : [];
+    room -= countOf({ ...cursor, chains });
     const entries = news[place];
     check(entries?.length === countOf({ ...cursor, chains }) * ENTRY_BYTES, "the extract lacks entries");
     let at = 0;

@@ -8,7 +8,6 @@ import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.core.tally.Results;
 import gavel.protocol.api.Answers;
-import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Ended;
@@ -46,7 +45,7 @@ final class Intake {
 
     void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {
         Consumer<Answers> confirm = answers -> refusals.confirm(auction, entries, sender, answers, reply);
-        Optional<Reason> obstacle = obstacle(auction, entries.count());
+        Optional<Reason> obstacle = obstacle(auction);
         AuctionRun run = runs.get(auction);
         if (obstacle.isPresent()) {
             confirm.accept(Answers.all(entries.count(), ClientRequest.refusal(obstacle.get())));
@@ -59,7 +58,7 @@ final class Intake {
 
     void standBy(Digest auction, int owner, int entries, Consumer<Boolean> then) {
         AuctionRun run = runs.get(auction);
-        if (run != null && obstacle(auction, entries).isEmpty()) {
+        if (run != null && obstacle(auction).isEmpty()) {
             run.lanes().standBy(owner, entries, then);
         } else {
             then.accept(false);
@@ -67,7 +66,7 @@ final class Intake {
     }
 
     void receipts(Digest auction, List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
-        Optional<Reason> obstacle = obstacle(auction, slots.size());
+        Optional<Reason> obstacle = obstacle(auction);
         AuctionRun run = runs.get(auction);
         if (obstacle.isEmpty() && run != null) {
             run.lanes().receipts(slots, wait, sender, reply);
@@ -80,10 +79,7 @@ final class Intake {
     }
 
     /** Empty if the auction is in memory or has settled, and this process may speak for it. */
-    private Optional<Reason> obstacle(Digest auction, int count) {
-        if (count > Limits.ENTRIES) {
-            throw new IllegalArgumentException("a request has at most " + Limits.ENTRIES + " entries");
-        }
+    private Optional<Reason> obstacle(Digest auction) {
         AuctionRun run = runs.get(auction);
         if (!self.active() || (run != null && run.isSealedEarlyBy(self.validator()))) {
             return Optional.of(Reason.NOT_READY);

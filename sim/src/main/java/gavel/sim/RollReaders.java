@@ -112,7 +112,7 @@ final class RollReaders {
                         kind,
                         question.asker(0),
                         proof -> proof.ifPresent(it -> {
-                            Extract extract = it.extract(question, 0);
+                            Extract extract = it.extract(question, 0, _ -> {});
                             if (believed.test(extract)) {
                                 watch.require(extract, take(folder, extract, question, before));
                                 EXTRACTS_ARE_CURRENT.require(

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A buffer that grows. It only notes where a large array belongs, so that one is copied once, at the end. */
@@ -23,12 +24,19 @@ final class Output {
     private record Insert(int at, byte[] bytes, @Nullable Insert before) {}
 
     private final byte[][] spare = SPARE.get();
+    private final LongConsumer room;
     private byte[] buffer = spare[0];
     private int size;
     private @Nullable Insert lastInsert;
     private int insertedBytes;
 
     Output() {
+        this(_ -> {});
+    }
+
+    /** @param room is told before each allocation how many bytes the encoding will then hold, and may throw */
+    Output(LongConsumer room) {
+        this.room = room;
         spare[0] = TAKEN;
     }
 
@@ -60,6 +68,7 @@ final class Output {
 
     /** Ends its use. */
     byte[] toBytes() {
+        room.accept((long) size + insertedBytes + (buffer.length > MOST_KEPT_BYTES ? buffer.length : 0));
         byte[] all = new byte[Math.addExact(size, insertedBytes)];
         int left = size;
         int end = all.length;
@@ -80,7 +89,9 @@ final class Output {
         int at = size;
         size = Math.addExact(at, bytes);
         if (size > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + LARGE_BYTES));
+            int length = Math.max(2 * buffer.length, size + LARGE_BYTES);
+            room.accept((long) buffer.length + length);
+            buffer = Arrays.copyOf(buffer, length);
         }
         return at;
     }

@@ -3,6 +3,7 @@ package gavel.wire;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * The one binary encoding, derived from a type's declaration. Each value has exactly one encoding.
@@ -31,6 +32,11 @@ public final class Wire {
         return concat(value);
     }
 
+    /** The same, but before it allocates it tells {@code room} how many bytes it will then hold, and that may throw. */
+    public static byte[] encodeWithin(LongConsumer room, Object value) {
+        return concatTo(new Output(room), value);
+    }
+
     /** Encodes a value as {@code type}, with its tag if that is a sealed interface. */
     public static <T> byte[] encode(Class<T> type, T value) {
         Output out = new Output();
@@ -40,7 +46,10 @@ public final class Wire {
 
     /** Encodes each value as its own class, one after another. */
     public static byte[] concat(Object... values) {
-        Output out = new Output();
+        return concatTo(new Output(), values);
+    }
+
+    private static byte[] concatTo(Output out, Object... values) {
         for (Object value : values) {
             Codecs.of(value instanceof Enum<?> e ? e.getDeclaringClass() : value.getClass())
                     .write(value, out);

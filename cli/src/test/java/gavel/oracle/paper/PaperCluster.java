@@ -156,7 +156,7 @@ final class PaperCluster {
                         holding -> lanes.get(holding.cursor().auction()).chains(holding.keys())));
         List<Entries> news = own.stream()
                 .flatMap(it -> it.holdings().stream())
-                .map(holding -> question.wants(holding.cursor())
+                .map(holding -> question.wanted(own.orElseThrow().holdings()).contains(holding)
                         ? lanes.get(holding.cursor().auction())
                                 .beyond(question.known(holding.cursor().auction()), holding)
                         : Entries.NONE)

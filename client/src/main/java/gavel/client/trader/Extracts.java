@@ -30,7 +30,7 @@ record Extracts(Trader trader) {
         /** Whether it covers that auction, and leaves nothing to a search in any. */
         boolean hasAllOf(Digest auction) {
             return extract.holding(auction).isPresent()
-                    && extract.holdings().stream().allMatch(it -> question.wants(it.cursor()));
+                    && question.wanted(extract.holdings()).equals(extract.holdings());
         }
     }
 

@@ -118,7 +118,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     private Optional<FoundEntries> take(Extracts.Shown shown, Own.Holding holding) {
         boolean follows = trader.stores.look(() -> store().words().skipping().below() == 0
                 && shown.question().known(auction.id()).beyond(store().words().cursor()) == 0);
-        if (!follows || !shown.question().wants(holding.cursor())) {
+        if (!follows || !shown.question().wanted(shown.extract().holdings()).contains(holding)) {
             return Optional.empty();
         }
         Entries news = shown.extract().newsIn(auction.id());

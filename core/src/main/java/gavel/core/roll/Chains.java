@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The {@link EntryChain} of every key in every lane of one auction, as of any batch. It takes six longs for an entry, which can leave the
@@ -87,8 +88,8 @@ final class Chains {
     }
 
     /** The entries of a chain after its first {@code known}. It may read the disk. */
-    List<Entries> read(VerifyingKey key, EntryChain chain, int known) {
-        return places(key, chain, known).reversed().stream().map(Supplier::get).toList();
+    Stream<Entries> read(VerifyingKey key, EntryChain chain, int known) {
+        return places(key, chain, known).reversed().stream().map(Supplier::get);
     }
 
     private synchronized List<Supplier<Entries>> places(VerifyingKey key, EntryChain chain, int known) {

@@ -11,11 +11,13 @@ import gavel.protocol.roll.RollQuestion;
 import gavel.protocol.roll.Schedule;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** One process's answer to each asker of a call, and the tree over them. It never changes, so any thread may read it. */
 final class Roll {
@@ -54,10 +56,13 @@ final class Roll {
         return statement;
     }
 
-    Extract extract(int asker, RollQuestion question, long serial, Certificate certificate) {
+    Extract extract(int asker, RollQuestion question, long serial, Certificate certificate, LongConsumer room) {
         Optional<Own> own = answers.get(asker);
-        List<Entries> news = own.map(Own::holdings).orElse(List.of()).stream()
-                .map(holding -> question.wants(holding.cursor())
+        List<Own.Holding> holdings = own.map(Own::holdings).orElse(List.of());
+        List<Own.Holding> wanted = question.wanted(holdings);
+        room.accept(wanted.stream().mapToLong(question::lacks).sum() * Entries.SIZE);
+        List<Entries> news = holdings.stream()
+                .map(holding -> wanted.contains(holding)
                         ? news(holding, question.known(holding.cursor().auction()))
                         : Entries.NONE)
                 .toList();
@@ -65,14 +70,16 @@ final class Roll {
     }
 
     private Entries news(Own.Holding holding, Cursor known) {
-        List<Entries> news = new ArrayList<>();
+        ByteBuffer news = ByteBuffer.allocate(Math.toIntExact(holding.cursor().beyond(known) * Entries.SIZE));
         for (EntryChain chain : holding.cursor().chains()) {
             int count = known.at(chain).count();
             if (count < chain.count()) {
-                news.addAll(chainsOf(holding).read(holding.keys().all().get(chain.key()), chain, count));
+                chainsOf(holding)
+                        .read(holding.keys().all().get(chain.key()), chain, count)
+                        .forEach(entry -> news.put(entry.bytes()));
             }
         }
-        return Entries.concat(news);
+        return new Entries(news.array());
     }
 
     private Chains chainsOf(Own.Holding holding) {

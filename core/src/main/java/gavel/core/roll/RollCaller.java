@@ -33,7 +33,7 @@ final class RollCaller {
 
     record Certified(Roll roll, Certificate certificate) {
         Rolls.Proof proof(int asker) {
-            return (question, serial) -> roll.extract(asker, question, serial, certificate);
+            return (question, serial, room) -> roll.extract(asker, question, serial, certificate, room);
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Gathers this process's askers into calls, at a pace that follows the demand, and answers its peers' calls. */
@@ -59,8 +60,12 @@ public final class Rolls {
 
     /** An asker's place in a certified roll. */
     public interface Proof {
-        /** For any thread but the core's, since it may read the disk. */
-        Extract extract(RollQuestion question, long serial);
+        /**
+         * For any thread but the core's, since it may read the disk.
+         *
+         * @param room is first told how many bytes the entries will take, and may throw
+         */
+        Extract extract(RollQuestion question, long serial, LongConsumer room);
     }
 
     private record Waiter(Asker asker, Consumer<Optional<Proof>> then) {}

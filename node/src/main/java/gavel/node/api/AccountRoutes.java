@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 
 /** The balances that only the exchange and their owners may read. */
 final class AccountRoutes {
+    /** What one takes in the heap. */
+    private static final long BALANCE_BYTES = 160;
+
     private final Backend backend;
 
     private final Access access;
@@ -38,6 +41,7 @@ final class AccountRoutes {
         backend.onCore(
                 request,
                 () -> replyWithHeld(request, OptionalInt.empty(), () -> {
+                    request.room().accept(Limits.ACCOUNTS_PER_PAGE * BALANCE_BYTES);
                     int[] numbers = backend.ledger()
                             .accountsOf(backend.validator().self().shard(), from)
                             .limit(Limits.ACCOUNTS_PER_PAGE + 1)

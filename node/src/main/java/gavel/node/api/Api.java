@@ -6,9 +6,11 @@ import static gavel.node.api.Access.Audience.AUDITOR;
 import static gavel.node.api.Access.Audience.OWNER;
 
 import gavel.core.Validator;
+import gavel.node.port.FairQueue;
 import gavel.node.port.HttpIncoming;
 import gavel.node.port.Incoming;
 import gavel.node.port.ReadBudget;
+import gavel.node.port.SharedBody;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Overload;
 import gavel.protocol.api.Replies;
@@ -31,7 +33,7 @@ import java.util.function.Predicate;
 public final class Api implements AutoCloseable {
     private static final String AUCTION = Urls.auction(":auction");
 
-    private static final Incoming.SharedBody DESCRIPTION = new Incoming.SharedBody(description());
+    private static final SharedBody DESCRIPTION = new SharedBody(description());
 
     private final Backend backend;
     private final Access access;
@@ -39,6 +41,7 @@ public final class Api implements AutoCloseable {
     private final List<Route> routes;
     private final Predicate<Incoming> filter;
     private final Consumer<Overload> onBusy;
+    private final FairQueue encoders;
 
     /**
      * Makes the routes.
@@ -50,6 +53,7 @@ public final class Api implements AutoCloseable {
         this.onBusy = metrics::overloaded;
         this.filter = filter;
         this.backend = new Backend(validator, core, budget);
+        this.encoders = backend.readers("api-replies-", 1, 0);
         this.laterBars = new LaterBars(backend);
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend, laterBars);
         AuctionRoutes auctions = new AuctionRoutes(backend);
@@ -128,7 +132,8 @@ public final class Api implements AutoCloseable {
     public void mount(Router router) {
         for (Route route : routes) {
             router.route(route.method(), route.path())
-                    .handler(http -> start(route, new Request(new HttpIncoming(http), http.pathParams(), onBusy)));
+                    .handler(http ->
+                            start(route, new Request(new HttpIncoming(http), http.pathParams(), onBusy, encoders)));
         }
         router.errorHandler(400, http -> fail(http, new Problem(Problem.Kind.MALFORMED, "the address is malformed")));
         router.errorHandler(404, http -> fail(http, unknownAddress()));
@@ -144,7 +149,7 @@ public final class Api implements AutoCloseable {
         for (Route route : routes) {
             Optional<Map<String, String>> parameters = route.match(method, incoming.address());
             if (parameters.isPresent()) {
-                start(route, new Request(incoming, parameters.get(), onBusy));
+                start(route, new Request(incoming, parameters.get(), onBusy, encoders));
                 return;
             }
         }
@@ -163,8 +168,10 @@ public final class Api implements AutoCloseable {
 
     private void start(Route route, Request request) {
         if (filter.test(request.incoming())) {
-            request.guard(() -> access.admit(
-                    route.audience(), request, () -> route.handler().accept(request)));
+            request.guard(() -> {
+                request.begin();
+                access.admit(route.audience(), request, () -> route.handler().accept(request));
+            });
         }
     }
 

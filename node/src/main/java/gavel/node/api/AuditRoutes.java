@@ -163,7 +163,7 @@ final class AuditRoutes {
     }
 
     private static void reply(Request request, Optional<?> value) {
-        request.replyEncoded(request.encode(value.orElseThrow(AuditRoutes::notHeld)));
+        request.replyHere(value.orElseThrow(AuditRoutes::notHeld));
     }
 
     /** What one validator lacks another may hold, so that is no fault of the request. */

@@ -47,6 +47,9 @@ final class Backend implements AutoCloseable {
     private final FairQueue signatures;
     private final Loads loads;
 
+    /** Even overfull, it leaves some of the core's 16,384 places to the core's own readers. */
+    private final Places ledgerReaders = new Places(8_000);
+
     private volatile boolean recovered;
 
     Backend(Validator validator, Executor coreThread, ReadBudget budget) {
@@ -60,7 +63,8 @@ final class Backend implements AutoCloseable {
         this.bulk = readers("api-bulk-", 2, NICENESS);
         this.strangersBulk = readers("api-strangers-", 2, NICENESS);
         this.signatures = beforeBids("api-signatures-");
-        this.loads = new Loads(this, readers("api-loads-", 1, 0), readers("api-past-", 1, NICENESS));
+        this.loads =
+                new Loads(this, budget.pace(pool("api-loads-", 1, 0)), budget.pace(pool("api-past-", 1, NICENESS)));
     }
 
     ReadBudget budget() {
@@ -88,6 +92,10 @@ final class Backend implements AutoCloseable {
     /** The same for an order that the exchange has signed, which waits for no read. */
     FairQueue orders() {
         return orders;
+    }
+
+    Places ledgerReaders() {
+        return ledgerReaders;
     }
 
     Loads loads() {

@@ -32,12 +32,13 @@ final class BidRoutes {
 
     private static final Duration LOOKUPS_TURN = Duration.ofMillis(1);
 
+    private static final String TOO_MANY_ENTRIES = "a request has at most " + Limits.ENTRIES + " entries";
+    private static final String TOO_MANY_SLOTS = "a request has at most " + Limits.SLOTS + " slots";
+
     private final Backend backend;
     private final BidMetrics metrics;
-    private final Bodies entryBodies =
-            new Bodies(Limits.ENTRIES * Entries.SIZE, "a request has at most " + Limits.ENTRIES + " entries", 64 << 20);
-    private final Bodies slotBodies =
-            new Bodies(Limits.SLOTS * Digest.SIZE, "a request has at most " + Limits.SLOTS + " slots", 8 << 20);
+    private final Bodies entryBodies = new Bodies(Limits.ENTRIES * Entries.SIZE, TOO_MANY_ENTRIES, 64 << 20);
+    private final Bodies slotBodies = new Bodies(Limits.SLOTS * Digest.SIZE, TOO_MANY_SLOTS, 8 << 20);
     private final FairQueue entryQueue;
     private final FairQueue lookupQueue;
     private final FateRoute fates;
@@ -60,7 +61,7 @@ final class BidRoutes {
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
             long arrivedNs = System.nanoTime();
-            requireAny(entries.count());
+            requireCount(entries.count(), Limits.ENTRIES, TOO_MANY_ENTRIES);
             boolean abridged =
                     entries.count() > 1 && request.number("abridged", 1).orElse(0) == 1;
             Consumer<Answers> reply =
@@ -93,11 +94,11 @@ final class BidRoutes {
 
     /** Returns false if the core has no time for it. */
     private boolean standBy(Request request, Digest auction, int owner, int entries, Runnable take) {
-        Incoming incoming = request.incoming();
         return entryQueue.offer(
                 request.caller(),
                 entries,
                 () -> backend.validator().standBy(auction, owner, entries, takes -> {
+                    Incoming incoming = request.incoming();
                     incoming.execute(takes ? () -> notice(request, 0) : incoming::replyLazily);
                     if (takes) {
                         metrics.received(entries);
@@ -110,7 +111,7 @@ final class BidRoutes {
         Digest auction = request.auction();
         Duration wait = Duration.ofMillis(request.waitMs());
         slots(request, slots -> {
-            requireAny(slots.size());
+            requireCount(slots.size(), Limits.SLOTS, TOO_MANY_SLOTS);
             Runnable ask = () -> backend.validator()
                     .receipts(auction, slots, wait, sender(request, System.nanoTime(), 0), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
@@ -155,12 +156,15 @@ final class BidRoutes {
                 request.caller().gotReceipt(entries.key(i));
             }
         }
-        request.reply(answers);
+        request.replyToBids(answers);
     }
 
-    private static void requireAny(int count) {
+    /** A body's size does not bound the count, since entries of an old layout are shorter. */
+    private static void requireCount(int count, int most, String limit) {
         if (count == 0) {
             throw new Problem(Problem.Kind.MALFORMED, "the body is empty");
+        } else if (count > most) {
+            throw new Problem(Problem.Kind.TOO_LARGE, limit);
         }
     }
 

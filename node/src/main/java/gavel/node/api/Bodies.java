@@ -3,7 +3,7 @@ package gavel.node.api;
 import gavel.node.port.Caller;
 import gavel.node.port.Incoming;
 import gavel.node.watch.Overload;
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -14,11 +14,12 @@ import java.util.function.Consumer;
 /**
  * Reads request bodies. Large ones share a budget and have a deadline, so that slow senders cannot fill the heap. When
  * the budget is spent, the body that has been arriving for longest gives way, and a stranger's first, so they cannot
- * keep out a quick sender either. Small ones have neither limit: the server bounds their number. A body that has arrived
- * is charged to its connection.
+ * keep out a quick sender either. Small ones have neither limit: the server bounds their number. Each is also charged to its
+ * connection as it grows.
  */
 final class Bodies {
     private static final int SMALL_BYTES = 4096;
+    private static final byte[] NOTHING = {};
     private static final int DEADLINE_MS = 30_000;
 
     private final int mostBytes;
@@ -69,7 +70,9 @@ final class Bodies {
     private final class Reading implements Incoming.BodyReader {
         private final Request request;
         private final Consumer<byte[]> then;
-        private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        private final Room room;
+        private byte[] body = NOTHING;
+        private int size;
         private Runnable cancelDeadline = () -> {};
         private int charged;
         private boolean isStrangers;
@@ -78,6 +81,7 @@ final class Bodies {
         Reading(Request request, Consumer<byte[]> then) {
             this.then = then;
             this.request = request;
+            this.room = request.room();
         }
 
         @Override
@@ -85,31 +89,47 @@ final class Bodies {
             if (stopped) {
                 return;
             }
-            int size = body.size() + part.length;
-            if (size > mostBytes) {
+            int total = size + part.length;
+            if (total > mostBytes) {
                 refuse(new Problem(Problem.Kind.TOO_LARGE, limit));
-            } else if (size <= SMALL_BYTES) {
-                body.writeBytes(part);
-            } else {
+                return;
+            }
+            if (total > SMALL_BYTES) {
                 if (charged == 0) {
                     isStrangers = request.caller().isStranger();
                     cancelDeadline = request.after(
                             DEADLINE_MS,
                             () -> refuse(new Problem(Problem.Kind.TOO_SLOW, "a body must arrive within 30 seconds")));
                 }
-                charge(this, size - charged);
-                charged = size;
-                body.writeBytes(part);
+                charge(this, total - charged);
+                charged = total;
+            }
+            if (total <= body.length || resize(Math.clamp(2L * body.length, total, mostBytes))) {
+                System.arraycopy(part, 0, body, size, part.length);
+                size = total;
             }
         }
 
         @Override
         public void end() {
-            byte[] whole = body.toByteArray();
-            if (stop()) {
-                request.incoming().charge().add(whole.length);
+            if (!stopped && (size == body.length || resize(size))) {
+                byte[] whole = body;
+                stop();
                 request.guard(() -> then.accept(whole));
             }
+        }
+
+        /** Returns false if it has refused the request. */
+        private boolean resize(int length) {
+            try {
+                room.accept((long) body.length + length);
+            } catch (Problem noRoom) {
+                refuse(noRoom);
+                return false;
+            }
+            body = Arrays.copyOf(body, length);
+            room.shrinkTo(length);
+            return true;
         }
 
         @Override
@@ -125,7 +145,7 @@ final class Bodies {
             stopped = true;
             cancelDeadline.run();
             // The request may stay open for long, and these bytes are no longer in the budget.
-            body = new ByteArrayOutputStream(0);
+            body = NOTHING;
             if (charged > 0) {
                 release(this);
             }

@@ -1,7 +1,6 @@
 package gavel.node.api;
 
 import gavel.protocol.api.AccountProof;
-import gavel.wire.Wire;
 
 /** Lets a connection prove whose it is. */
 final class ConnectionRoutes {
@@ -20,7 +19,7 @@ final class ConnectionRoutes {
 
     void prove(Request request) {
         bodies.read(request, body -> {
-            AccountProof proof = Request.parse("the proof", () -> Wire.decode(AccountProof.class, body));
+            AccountProof proof = request.decode("the proof", AccountProof.class, body);
             backend.checkSignature(request, () -> {
                 if (!proof.verify(backend.cluster(), backend.validator().self().validator(), challengeOf(request))) {
                     throw new Problem(Problem.Kind.FORBIDDEN, "the proof is not signed for this connection");

@@ -25,8 +25,17 @@ final class CurrentLedger {
                     request.fail(new Problem(Problem.Kind.NOT_READY, "it cannot tell that its log is up to date"));
             }
         };
-        backend.onCore(
-                request, () -> Backend.change(() -> backend.validator().log().whenCurrent(answer)));
+        backend.onCore(request, () -> {
+            backend.ledgerReaders()
+                    .take(request.caller())
+                    .ifPresentOrElse(
+                            leave -> Backend.change(
+                                    () -> backend.validator().log().whenCurrent(freshness -> {
+                                        leave.run();
+                                        answer.accept(freshness);
+                                    })),
+                            request::refuseAsBusy);
+        });
     }
 
     /**

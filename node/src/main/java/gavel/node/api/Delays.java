@@ -39,6 +39,6 @@ final class Delays {
 
     /** An extract with no account reads no disk. */
     private void keep(Optional<Rolls.Proof> signed) {
-        signed.ifPresent(it -> proof = Optional.of(Wire.encode(it.extract(RollQuestion.SHARED, 0))));
+        signed.ifPresent(it -> proof = Optional.of(Wire.encode(it.extract(RollQuestion.SHARED, 0, _ -> {}))));
     }
 }

@@ -1,6 +1,6 @@
 package gavel.node.api;
 
-import gavel.node.port.Incoming.SharedBody;
+import gavel.node.port.SharedBody;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -26,12 +26,18 @@ final class EncodedReplies {
         if (replyIfKept(request)) {
             return true;
         }
-        Optional<SharedBody> body = value.get().map(request::encode).map(SharedBody::new);
+        Optional<SharedBody> body = value.get().map(it -> encode(request, it));
         body.ifPresent(encoded -> {
             remember(key(request), encoded);
             request.replyShared(encoded);
         });
         return body.isPresent();
+    }
+
+    private static SharedBody encode(Request request, Object value) {
+        try (Room room = request.room()) {
+            return new SharedBody(request.encode(room, value));
+        }
     }
 
     private static Key key(Request request) {
@@ -43,9 +49,9 @@ final class EncodedReplies {
     }
 
     private synchronized void remember(Key key, SharedBody body) {
-        recent.put(key, body);
+        Optional.ofNullable(recent.put(key, body)).ifPresent(SharedBody::letGo);
         if (recent.size() > KEPT) {
-            recent.pollFirstEntry();
+            recent.pollFirstEntry().getValue().letGo();
         }
     }
 }

@@ -128,7 +128,7 @@ final class FateRoute {
     }
 
     private static void reply(Request request, List<SlotFate> fates) {
-        request.replyEncoded(request.encode(new Replies.Fates(fates)));
+        request.replyHere(new Replies.Fates(fates));
     }
 
     private static Problem wrongShard(int shard) {

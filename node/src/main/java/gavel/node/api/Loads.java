@@ -4,6 +4,7 @@ import gavel.node.port.FairQueue;
 import gavel.node.port.HttpsServer;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /**
  * The threads for reads whose listing or result is not in memory, and must be decoded whole. Auctions take turns here, and not
@@ -12,14 +13,23 @@ import java.time.Duration;
 final class Loads {
     private static final Duration PAST_AFTER = Duration.ofHours(1);
 
-    private final Backend backend;
-    private final FairQueue current;
-    private final FairQueue past;
+    /** Its places are its only bound, since they know who asks. */
+    private record Line(FairQueue queue, Places places) {
+        Line(Executor thread) {
+            this(
+                    new FairQueue(thread, 1, Backend.TURN, Long.MAX_VALUE).inHelpingsOf(HttpsServer.MOST_WAITING_READS),
+                    new Places(HttpsServer.MOST_WAITING_READS));
+        }
+    }
 
-    Loads(Backend backend, FairQueue current, FairQueue past) {
+    private final Backend backend;
+    private final Line current;
+    private final Line past;
+
+    Loads(Backend backend, Executor current, Executor past) {
         this.backend = backend;
-        this.current = current.inHelpingsOf(HttpsServer.MOST_WAITING_READS);
-        this.past = past.inHelpingsOf(HttpsServer.MOST_WAITING_READS);
+        this.current = new Line(current);
+        this.past = new Line(past);
     }
 
     /** From any thread, and during recovery too. */
@@ -34,6 +44,17 @@ final class Loads {
                 .ended(auction)
                 .filter(ended -> nowNs - ended.closeNs() > PAST_AFTER.toNanos())
                 .isPresent();
-        request.inTurnOf(auction, isPast ? past : current, 1, step);
+        Line line = isPast ? past : current;
+        line.places()
+                .take(request.caller())
+                .ifPresentOrElse(
+                        leave -> {
+                            Runnable guarded = request.unlessOver(step);
+                            line.queue().offer(auction, 1, () -> {
+                                leave.run();
+                                guarded.run();
+                            });
+                        },
+                        request::refuseAsBusy);
     }
 }

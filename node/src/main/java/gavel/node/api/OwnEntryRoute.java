@@ -21,7 +21,6 @@ import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -96,13 +95,13 @@ final class OwnEntryRoute {
         bodies.read(
                 request,
                 body -> liveThread.run(request, body.length + OVERHEAD_BYTES, () -> {
-                    Asked asked = check(auction, new Omission(since, lots, set), body);
+                    Asked asked = check(request, auction, new Omission(since, lots, set), body);
                     request.on(core, asked.bytes(), () -> consider(request, asked));
                 }));
     }
 
-    private Asked check(Digest auction, Omission omission, byte[] body) {
-        EntryQuestion question = Request.parse("the question", () -> Wire.decode(EntryQuestion.class, body));
+    private Asked check(Request request, Digest auction, Omission omission, byte[] body) {
+        EntryQuestion question = request.decode("the question", EntryQuestion.class, body);
         if (question.body().validator() != self.validator() || !askers.isSigned(auction, question)) {
             throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator and auction");
         }

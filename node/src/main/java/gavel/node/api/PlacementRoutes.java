@@ -28,7 +28,7 @@ record PlacementRoutes(Backend backend) {
                 () -> backend.placements()
                         .find(id)
                         .ifPresentOrElse(
-                                found -> request.replyEncoded(request.encode(found)),
+                                found -> request.replyHere(found),
                                 () -> CurrentLedger.read(
                                         backend,
                                         request,

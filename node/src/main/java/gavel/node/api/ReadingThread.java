@@ -19,6 +19,6 @@ final class ReadingThread {
 
     /** Call it from a step. The account pays for the answer. */
     void reply(Request request, String account, Supplier<Object> answer) {
-        shares.run(account, () -> request.replyEncoded(request.encode(answer.get())));
+        shares.run(account, () -> request.replyHere(answer.get()));
     }
 }

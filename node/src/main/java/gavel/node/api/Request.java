@@ -1,21 +1,28 @@
 package gavel.node.api;
 
 import gavel.node.port.Caller;
+import gavel.node.port.Departed;
 import gavel.node.port.FairQueue;
 import gavel.node.port.Incoming;
+import gavel.node.port.SharedBody;
 import gavel.node.watch.Overload;
 import gavel.protocol.Edition;
+import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,20 +38,41 @@ final class Request {
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,10}");
     private static final Logger LOG = LoggerFactory.getLogger(Request.class);
 
-    private final Incoming incoming;
+    /** An event loop encodes no reply that takes more. */
+    private static final int SMALL_BYTES = 32 << 10;
+
     private final Map<String, String> pathParameters;
     private final Consumer<Overload> onBusy;
-    private volatile @Nullable Map<String, List<String>> queryParameters;
+    private final FairQueue encoders;
+    private volatile Incoming incoming;
 
+    /** One whose replies are all small. */
     Request(Incoming incoming, Map<String, String> pathParameters) {
-        this(incoming, pathParameters, _ -> {});
+        this(incoming, pathParameters, _ -> {}, new FairQueue(Runnable::run, 1, Duration.ZERO, 1));
     }
 
-    /** @param onBusy is told the cause if the request fails as busy */
-    Request(Incoming incoming, Map<String, String> pathParameters, Consumer<Overload> onBusy) {
+    /**
+     * @param onBusy is told the cause if the request fails as busy
+     * @param encoders where large replies are encoded
+     */
+    Request(Incoming incoming, Map<String, String> pathParameters, Consumer<Overload> onBusy, FairQueue encoders) {
         this.onBusy = onBusy;
+        this.encoders = encoders;
         this.incoming = incoming;
         this.pathParameters = pathParameters;
+    }
+
+    /** Call it before its route starts. It throws unless the request is within the limits that all routes have. */
+    void begin() {
+        if (Incoming.parametersIn(incoming.address()) > Limits.PARAMETERS) {
+            throw new Problem(Problem.Kind.TOO_LARGE, "a request has at most " + Limits.PARAMETERS + " parameters");
+        }
+        if (pathParameters.values().stream().anyMatch(part -> part.length() > Limits.PATH_PART)) {
+            throw new Problem(
+                    Problem.Kind.MALFORMED, "a part of the path has at most " + Limits.PATH_PART + " characters");
+        }
+        Departed departed = new Departed(caller(), wantsWire());
+        incoming.charge().whenOver(() -> incoming = departed);
     }
 
     /** Runs a parser, whose IllegalArgumentException is the client's fault. */
@@ -142,20 +170,28 @@ final class Request {
     }
 
     void on(FairQueue queue, int weight, Runnable step) {
-        inTurnOf(caller(), queue, weight, step);
-    }
-
-    /** The same in a turn that it shares with the other requests of {@code sender}. */
-    void inTurnOf(Object sender, FairQueue queue, int weight, Runnable step) {
-        boolean queued = queue.offer(sender, weight, incoming.charge().unlessOver(() -> guard(step)));
-        if (!queued) {
-            caller().refusedAsBusy();
-            fail(Problem.busy(Overload.THREAD_QUEUE, "too many requests are waiting"));
+        if (!queue.offer(caller(), weight, unlessOver(step))) {
+            refuseAsBusy();
         }
     }
 
+    /** What to queue for {@code step}. It is guarded, and once the request is over it does nothing and holds nothing. */
+    Runnable unlessOver(Runnable step) {
+        return incoming.charge().unlessOver(() -> guard(step));
+    }
+
+    void refuseAsBusy() {
+        caller().refusedAsBusy();
+        fail(Problem.busy(Overload.THREAD_QUEUE, "too many requests are waiting"));
+    }
+
+    /** Guards {@code step} on the request's loop, unless its connection is to close. */
     void onLoop(Runnable step) {
-        incoming.execute(() -> guard(step));
+        incoming.execute(() -> {
+            if (caller().isOpen()) {
+                guard(step);
+            }
+        });
     }
 
     /** Runs {@code step} on the request's loop after a wait, unless the request is over by then. Returns what cancels it. */
@@ -163,26 +199,74 @@ final class Request {
         return incoming.charge().timer(() -> guard(step), due -> incoming.after(delayMs, due));
     }
 
-    byte[] encode(Object value) {
-        return wantsWire() ? Wire.encode(value) : Json.encode(value);
+    /** Empty so far. Unless it is closed, it lasts as long as the request. */
+    Room room() {
+        return new Room(incoming.charge());
     }
 
-    /** Encodes on the event loop, which suits a small reply from the core's thread. */
+    /** Decodes a body, whose objects can take ten times its bytes. They are charged for as long as the request lasts. */
+    <T> T decode(String what, Class<T> type, byte[] body) {
+        return parse(what, () -> {
+            room().accept(Wire.decodedBytes(type, ByteBuffer.wrap(body)));
+            return Wire.decode(type, body);
+        });
+    }
+
+    byte[] encode(LongConsumer room, Object value) {
+        return wantsWire() ? Wire.encodeWithin(room, value) : Json.encodeWithin(room, value);
+    }
+
+    /** For any thread. The value is not charged, so it must be small, or be kept anyway, or have had its {@link #room}. */
     void reply(Object value) {
-        onLoop(() -> incoming.reply(encode(value)));
+        onLoop(() -> encodeIfSmall(value).ifPresentOrElse(incoming::reply, () -> on(encoders, () -> replyHere(value))));
     }
 
-    /** Sends what {@link #encode} made. */
-    void replyEncoded(byte[] encoded) {
-        onLoop(() -> incoming.reply(encoded));
+    /** The same, but it encodes on this thread, which must be a reader's. */
+    void replyHere(Object value) {
+        send(value, Incoming::reply);
     }
 
-    /** The same for a body that is kept for everybody. */
-    void replyShared(Incoming.SharedBody body) {
+    /** The same for one reply of several. */
+    void replyInPart(Object value) {
+        send(value, Incoming::replyInPart);
+    }
+
+    /** The answers to entries wait for no other thread, and are at most a few times as large as those. */
+    void replyToBids(Answers answers) {
+        onLoop(() -> incoming.reply(wantsWire() ? Wire.encode(answers) : Json.encode(answers)));
+    }
+
+    private void send(Object value, BiConsumer<Incoming, byte[]> transport) {
+        Room room = room();
+        byte[] encoded = encode(room, value);
+        room.shrinkTo(encoded.length);
+        onLoop(() -> {
+            // The transport counts it from here on.
+            room.close();
+            transport.accept(incoming, encoded);
+        });
+    }
+
+    private Optional<byte[]> encodeIfSmall(Object value) {
+        try {
+            return Optional.of(encode(Request::requireSmall, value));
+        } catch (Problem _) {
+            return Optional.empty();
+        }
+    }
+
+    private static void requireSmall(long bytes) {
+        if (bytes > SMALL_BYTES) {
+            throw new Problem(Problem.Kind.TOO_LARGE, "the reply is not small");
+        }
+    }
+
+    /** Sends a body that is kept for everybody. */
+    void replyShared(SharedBody body) {
         replyFile(wantsWire() ? Urls.WIRE_TYPE : "application/json", body);
     }
 
-    void replyFile(String mediaType, Incoming.SharedBody body) {
+    void replyFile(String mediaType, SharedBody body) {
         onLoop(() -> incoming.reply(mediaType, body));
     }
 
@@ -192,7 +276,7 @@ final class Request {
     }
 
     void replyEmpty() {
-        replyEncoded(new byte[0]);
+        onLoop(() -> incoming.reply(new byte[0]));
     }
 
     void fail(Problem problem) {
@@ -211,17 +295,13 @@ final class Request {
         return new Problem(Problem.Kind.BUG, "its log has the cause");
     }
 
-    /** Names are matched whatever their case. */
+    /** Names are matched whatever their case. The decoded query is not kept, since it takes many times its text. */
     private Optional<String> query(String name) {
-        Map<String, List<String>> parameters = queryParameters;
-        if (parameters == null) {
-            parameters = new QueryStringDecoder(incoming.address()).parameters();
-            queryParameters = parameters;
-        }
-        return parameters.entrySet().stream()
-                .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
-                .map(parameter -> parameter.getValue().getFirst())
-                .findFirst();
+        return new QueryStringDecoder(incoming.address())
+                .parameters().entrySet().stream()
+                        .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
+                        .map(parameter -> parameter.getValue().getFirst())
+                        .findFirst();
     }
 
     private static int number(String name, String text, int most) {

@@ -39,6 +39,7 @@ final class ResultRoutes {
     private final EncodedReplies whole = new EncodedReplies();
     private final Map<Request, Waiter> waiting = new ConcurrentHashMap<>();
 
+    private final Places places = new Places(MOST_WAITING);
     private final Delays delays;
 
     /** How often any auction's result, rows or awards have become readable. */
@@ -84,7 +85,7 @@ final class ResultRoutes {
         showLife(request);
         await(request, published -> {
             checked(Collections.max(lots), published);
-            request.replyEncoded(request.encode(published.lots(lots)));
+            request.replyHere(published.lots(lots));
         });
     }
 
@@ -136,7 +137,7 @@ final class ResultRoutes {
             if (!maySee.test(account)) {
                 throw new Problem(Problem.Kind.FORBIDDEN, "those are another account's wins");
             }
-            request.replyEncoded(request.encode(new Replies.Wins(Optional.of(awards.of(account)))));
+            request.replyHere(new Replies.Wins(Optional.of(awards.of(account))));
         };
         if (awards.isPrivate()) {
             access.viewer(request, reply);
@@ -161,8 +162,7 @@ final class ResultRoutes {
                     results.pages(request.auction(), lot, page, lastLot, Limits.PAGES)
                             .map(pages -> Replies.AccountRows.among(
                                     run(pages, lastLot), published.result().result(), account))
-                            .map(request::encode)
-                            .ifPresentOrElse(request::replyEncoded, request::replyNotYet);
+                            .ifPresentOrElse(request::replyHere, request::replyNotYet);
                 }));
     }
 
@@ -192,15 +192,13 @@ final class ResultRoutes {
                         () -> backend.validator()
                                 .shares()
                                 .lot(published.result().auction(), checked(lot, published), page)
-                                .map(request::encode)
                                 .ifPresentOrElse(
-                                        request::replyEncoded, () -> withoutShares(request, lot, page, published))));
+                                        request::replyHere, () -> withoutShares(request, lot, page, published))));
     }
 
     private void replyWithPages(Request request, int lot, int page, int lastLot) {
         results.pages(request.auction(), lot, page, lastLot, Limits.PAGES)
-                .ifPresentOrElse(
-                        pages -> request.replyEncoded(request.encode(run(pages, lastLot))), request::replyNotYet);
+                .ifPresentOrElse(pages -> request.replyHere(run(pages, lastLot)), request::replyNotYet);
     }
 
     /** Only the signed rows can show that there is no such page. Anything else this process may still be fetching. */
@@ -285,11 +283,13 @@ final class ResultRoutes {
     }
 
     private void park(Request request, Waiter waiter, int waitMs, Unopened seen) {
-        if (waiting.size() >= MOST_WAITING) {
-            throw Problem.busy(Overload.RESULT_READERS, "too many readers are waiting");
-        }
+        Runnable leave = places.take(request.caller())
+                .orElseThrow(() -> Problem.busy(Overload.RESULT_READERS, "too many readers are waiting"));
         waiting.put(request, waiter);
-        request.incoming().charge().whenOver(() -> waiting.remove(request));
+        request.incoming().charge().whenOver(() -> {
+            waiting.remove(request);
+            leave.run();
+        });
         if (seen.news() != news.get()) {
             backend.quickly(request, () -> look(request, waiter));
         }

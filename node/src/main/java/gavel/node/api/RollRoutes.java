@@ -1,6 +1,7 @@
 package gavel.node.api;
 
 import gavel.core.roll.Rolls;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.node.port.FairQueue;
 import gavel.node.port.HttpsServer;
 import gavel.protocol.api.Limits;
@@ -8,7 +9,6 @@ import gavel.protocol.roll.Asker;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -40,12 +40,19 @@ final class RollRoutes {
     }
 
     void ask(Request request) {
-        answer(request, (_, extract) -> request.replyEncoded(request.encode(extract)));
+        answer(request, (question, proof) -> {
+            try (Room room = request.room()) {
+                request.replyHere(extract(request, question, proof, room));
+            }
+        });
     }
 
     void watch(Request request) {
         boolean prompt = request.number("prompt", 1).orElse(0) == 1;
-        answer(request, (question, extract) -> watchers.start(request, question, prompt, extract));
+        answer(request, (question, proof) -> {
+            Room room = request.room();
+            watchers.start(request, question, prompt, extract(request, question, proof, room), room);
+        });
     }
 
     void unwatch(Request request) {
@@ -55,14 +62,14 @@ final class RollRoutes {
         });
     }
 
-    private void answer(Request request, BiConsumer<RollQuestion, Extract> then) {
+    private void answer(Request request, BiConsumer<RollQuestion, Rolls.Proof> then) {
         request.requireEdition();
         Runnable cancelNotice =
                 request.after(NOTICE_MS, () -> request.incoming().notice(new byte[0]));
         bodies.read(
                 request,
                 body -> backend.checkSignature(request, () -> {
-                    RollQuestion question = Request.parse("the question", () -> Wire.decode(RollQuestion.class, body));
+                    RollQuestion question = request.decode("the question", RollQuestion.class, body);
                     boolean isProved = question.signed()
                             .filter(it -> request.caller().hasProved(it.key()))
                             .isPresent();
@@ -84,7 +91,7 @@ final class RollRoutes {
                         }
                         request.on(question.mostEntries() > Limits.OWN_ENTRIES ? books : extracts, () -> {
                             cancelNotice.run();
-                            then.accept(question, extract(request, question, proof));
+                            then.accept(question, proof.orElseThrow(RollRoutes::unsigned));
                         });
                     };
                     request.on(
@@ -98,11 +105,11 @@ final class RollRoutes {
         return new Problem(Problem.Kind.NOT_READY, "no quorum has signed its roll");
     }
 
-    private static Extract extract(Request request, RollQuestion question, Optional<Rolls.Proof> proof) {
-        Extract extract = proof.orElseThrow(RollRoutes::unsigned).extract(question, 0);
+    private static Extract extract(Request request, RollQuestion question, Rolls.Proof proof, Room room) {
+        Extract extract = proof.extract(question, 0, room);
         if (extract.own().isPresent()) {
-            request.onLoop(() ->
-                    request.caller().proved(question.signed().orElseThrow().key()));
+            VerifyingKey key = question.signed().orElseThrow().key();
+            request.onLoop(() -> request.caller().proved(key));
         }
         return extract;
     }

@@ -97,10 +97,10 @@ final class Watchers {
         this.pushes = backend.readers("api-pushes-", 1, 0);
     }
 
-    /** The methods that are not private are for any thread. */
-    void start(Request request, RollQuestion question, boolean prompt, Extract first) {
+    /** The methods that are not private are for any thread. This one closes the room that the first extract has. */
+    void start(Request request, RollQuestion question, boolean prompt, Extract first, Room room) {
         if (first.own().isEmpty()) {
-            request.replyEncoded(request.encode(first));
+            request.replyHere(first);
             return;
         }
 
@@ -114,6 +114,7 @@ final class Watchers {
             }
             add(name, watcher);
             push(watcher, first);
+            room.close();
         });
     }
 
@@ -195,9 +196,21 @@ final class Watchers {
             return;
         }
 
+        List<Runnable> asks = new ArrayList<>();
+        try {
+            addDue(asks, height, pace);
+        } finally {
+            // A bug in one scan must not end all pushes.
+            backend.onCore(() -> {
+                asks.forEach(Runnable::run);
+                planScan();
+            });
+        }
+    }
+
+    private void addDue(List<Runnable> asks, long height, Pace pace) {
         long nowNs = System.nanoTime();
         int underWay = 0;
-        List<Runnable> asks = new ArrayList<>();
         List<Map.Entry<Watcher, Seen>> changed = new ArrayList<>();
         List<Map.Entry<Watcher, Seen>> pages = new ArrayList<>();
         List<Map.Entry<Watcher, Seen>> programs = new ArrayList<>();
@@ -219,10 +232,6 @@ final class Watchers {
         // Those that are under way count too, or pushes that fail would pile up in ever larger calls.
         asks.addAll(askOldest(pages, Math.max(0, pace.pages() - underWay)));
         asks.addAll(askOldest(programs, pace.programs()));
-        backend.onCore(() -> {
-            asks.forEach(Runnable::run);
-            planScan();
-        });
     }
 
     private List<Runnable> askOldest(List<Map.Entry<Watcher, Seen>> waiting, int most) {
@@ -247,19 +256,19 @@ final class Watchers {
             watcher.underWay = false;
             if (proof.isPresent()) {
                 watcher.pushed = seen;
-                push(watcher, proof.get().extract(watcher.question, watcher.serial));
+                try (Room room = watcher.request.room()) {
+                    push(watcher, proof.get().extract(watcher.question, watcher.serial, room));
+                }
             }
         });
     }
 
     private static void push(Watcher watcher, Extract extract) {
         watcher.question = watcher.question.after(extract);
-        Request request = watcher.request;
-        byte[] encoded = request.encode(extract);
         if (extract.own().isPresent()) {
-            request.onLoop(() -> request.incoming().replyInPart(encoded));
+            watcher.request.replyInPart(extract);
         } else {
-            request.replyEncoded(encoded);
+            watcher.request.replyHere(extract);
         }
     }
 }

@@ -38,6 +38,7 @@ public final class Caller {
     private volatile Object party;
     private volatile boolean provedAccount;
     private volatile boolean hadReceipt;
+    private volatile boolean dropped;
 
     Caller(Channel channel, EventLoop loop, ConnectionTable<Caller> table, ConnectionTable<Caller> httpTable) {
         this.channel = channel;
@@ -63,8 +64,9 @@ public final class Caller {
         return id;
     }
 
+    /** It is not from the moment when the server has decided to close it. */
     public boolean isOpen() {
-        return channel.isOpen();
+        return !dropped && channel.isOpen();
     }
 
     /** What a proof of an account must sign, so that it is good on this connection alone. */
@@ -132,7 +134,7 @@ public final class Caller {
     }
 
     /** The key that it has proved, or else its address. A receipt names no party, since a bid can be copied. */
-    Object party() {
+    public Object party() {
         return party;
     }
 
@@ -188,6 +190,7 @@ public final class Caller {
     }
 
     void drop() {
+        dropped = true;
         execute(() -> {
             SendBufferMeter.discardOnClose(channel);
             Tls.drop(channel);

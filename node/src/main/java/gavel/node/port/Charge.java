@@ -30,11 +30,19 @@ public final class Charge {
         this.account = account;
     }
 
+    /** Counts memory that is in use already, or gives some back if {@code more} is negative. */
     public synchronized void add(long more) {
         if (account != null) {
             bytes += more;
-            account.quota().take(account.caller(), more);
+            account.quota().change(account.caller(), more);
         }
+    }
+
+    /** Counts memory before it is used. If it returns false, there is no room or the request is over, so use none. */
+    public synchronized boolean reserve(long more) {
+        boolean granted = account != null && account.quota().reserve(account.caller(), more);
+        bytes += granted ? more : 0;
+        return granted;
     }
 
     /** What to queue in the place of {@code action}. Once the request is over it does nothing, and holds nothing. */

@@ -161,7 +161,7 @@ final class FramedConnection extends ByteToMessageDecoder {
     }
 
     private void tell(int status, byte[] news) {
-        replies.add(new Frames.ReplyHead(Frames.NEWS_ID, news.length, status, false).bytes(), news, news.length);
+        replies.add(new Frames.ReplyHead(Frames.NEWS_ID, news.length, status, false).bytes(), news);
     }
 
     private void moveIfKnown() {
@@ -243,7 +243,10 @@ final class FramedConnection extends ByteToMessageDecoder {
         @Override
         public void notice(byte[] outlook) {
             if (!answered) {
-                send(new Frames.ReplyHead(head.id(), outlook.length, Frames.NOTICE, false), outlook, outlook.length);
+                send(
+                        new Frames.ReplyHead(head.id(), outlook.length, Frames.NOTICE, false),
+                        outlook,
+                        start -> replies.add(start, outlook));
             }
         }
 
@@ -251,8 +254,7 @@ final class FramedConnection extends ByteToMessageDecoder {
         public void replyInPart(byte[] body) {
             if (!answered) {
                 tellNews();
-                replies.add(
-                        new Frames.ReplyHead(head.id(), body.length, Frames.PART, false).bytes(), body, body.length);
+                replies.add(new Frames.ReplyHead(head.id(), body.length, Frames.PART, false).bytes(), body);
             }
         }
 
@@ -263,18 +265,17 @@ final class FramedConnection extends ByteToMessageDecoder {
 
         @Override
         public void reply(byte[] body) {
-            end(body.length == 0 ? 204 : 200, body, body.length);
+            end(body.length == 0 ? 204 : 200, body);
         }
 
         @Override
         public void reply(String mediaType, SharedBody body) {
-            end(200, body.bytes(), 0);
+            end(200, body.bytes(), start -> replies.add(start, body));
         }
 
         @Override
         public void fail(int status, String detail, byte[] json) {
-            byte[] body = detail.getBytes(UTF_8);
-            end(status, body, body.length);
+            end(status, detail.getBytes(UTF_8));
         }
 
         @Override
@@ -294,17 +295,22 @@ final class FramedConnection extends ByteToMessageDecoder {
             }
         }
 
-        private void end(int status, byte[] body, int ownBytes) {
+        private void end(int status, byte[] body) {
+            end(status, body, start -> replies.add(start, body));
+        }
+
+        private void end(int status, byte[] body, Consumer<byte[]> onStream) {
             if (!answered) {
                 tellNews();
-                send(new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum), body, ownBytes);
+                send(new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum), body, onStream);
                 finish();
             }
         }
 
-        private void send(Frames.ReplyHead reply, byte[] body, int ownBytes) {
+        /** @param onStream queues it, given the bytes of its head, if it does not go as a datagram */
+        private void send(Frames.ReplyHead reply, byte[] body, Consumer<byte[]> onStream) {
             if (datagrams == null || !datagrams.reply(head.id(), reply.bytes(), body)) {
-                replies.add(reply.bytes(), body, ownBytes);
+                onStream.accept(reply.bytes());
             }
         }
     }

@@ -3,7 +3,6 @@ package gavel.node.port;
 import gavel.protocol.api.Urls;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
@@ -26,7 +25,7 @@ public final class HttpIncoming implements Incoming {
         this.loop = http.vertx().getOrCreateContext();
         this.caller = Caller.of(http);
         this.charge = ServerLoop.of(http).orElseThrow().charge(http.response());
-        this.wantsWire = Accept.prefersWire(http);
+        this.wantsWire = Accept.prefersWire(http.request().getHeader(HttpHeaders.ACCEPT));
     }
 
     /** A route starts only while its connection is open, so every route's request has one. */
@@ -80,10 +79,12 @@ public final class HttpIncoming implements Incoming {
         return () -> vertx.cancelTimer(timer);
     }
 
-    /** The notice is the reply's head, so there is no second. */
+    /** The notice is the reply's head, so there is no second, and none where the status may yet be other than 200. */
     @Override
     public void notice(byte[] outlook) {
-        if (http.request().headers().contains(Urls.NOTICE_HEADER)
+        boolean isOfEntries = isPost() && outlook.length > 0;
+        if (isOfEntries
+                && http.request().headers().contains(Urls.NOTICE_HEADER)
                 && !http.response().headWritten()
                 && begin(200)) {
             http.response()
@@ -112,7 +113,8 @@ public final class HttpIncoming implements Incoming {
     public void reply(String mediaType, SharedBody body) {
         if (begin(200)) {
             http.response().putHeader(HttpHeaders.CONTENT_TYPE, mediaType);
-            Unread.endShared(http, body.buffer());
+            Runnable giveBack = ServerLoop.of(http).orElseThrow().borrow(caller(), body);
+            Unread.endShared(http, body.buffer()).onComplete(_ -> giveBack.run());
         }
     }
 
@@ -152,7 +154,7 @@ public final class HttpIncoming implements Incoming {
             http.response().putHeader(HttpHeaders.CONTENT_TYPE, mediaType);
         }
         if (isOpen()) {
-            Unread.end(http, Buffer.buffer(body));
+            Unread.end(http, Unread.wrap(body));
         }
     }
 }

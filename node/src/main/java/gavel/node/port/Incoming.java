@@ -1,6 +1,5 @@
 package gavel.node.port;
 
-import io.vertx.core.buffer.Buffer;
 import java.util.Optional;
 
 /**
@@ -18,11 +17,14 @@ public interface Incoming {
         void abandon();
     }
 
-    /** A body that is kept for everybody, in the form in which each transport sends it without a copy. */
-    record SharedBody(byte[] bytes, Buffer buffer) {
-        public SharedBody(byte[] bytes) {
-            this(bytes, Buffer.buffer(bytes));
+    /** At least as many as the query has, without decoding it. */
+    static int parametersIn(String address) {
+        int count = 0;
+        for (int at = address.indexOf('?'); at >= 0 && at < address.length(); at++) {
+            char next = address.charAt(at);
+            count += next == '?' || next == '&' || next == ';' ? 1 : 0;
         }
+        return count;
     }
 
     Caller caller();

@@ -22,7 +22,7 @@ final class ReplyQueue {
     /** Their client keeps each request until it has the reply. */
     private static final int MOST_LAZY = 8;
 
-    private record Reply(ByteBuffer head, ByteBuffer body, int heldBytes) {}
+    private record Reply(ByteBuffer head, ByteBuffer body, int heldBytes, Runnable onGone) {}
 
     private final Caller caller;
     private final Quota unreadBytes;
@@ -43,26 +43,36 @@ final class ReplyQueue {
         caller.channel().config().setWriteBufferWaterMark(ONE_SLICE);
     }
 
-    /** @param ownBytes how much of the body is kept for this reply alone */
-    void add(byte[] head, byte[] body, int ownBytes) {
-        queue(head, body, ownBytes);
+    void add(byte[] head, byte[] body) {
+        queue(head, body, body.length, () -> {});
+        writeSoon();
+    }
+
+    void add(byte[] head, SharedBody body) {
+        queue(head, body.bytes(), 0, body.lendTo(caller, unreadBytes));
         writeSoon();
     }
 
     /** Adds a reply without a body that can wait for a later one's packet. */
     void addLazily(byte[] head) {
-        queue(head, new byte[0], 0);
+        queue(head, new byte[0], 0, () -> {});
         if (replies.size() > MOST_LAZY) {
             writeSoon();
         }
     }
 
-    private void queue(byte[] head, byte[] body, int ownBytes) {
-        if (caller.isOpen()) {
-            replies.add(new Reply(ByteBuffer.wrap(head), ByteBuffer.wrap(body), OVERHEAD_BYTES + ownBytes));
+    private void queue(byte[] head, byte[] body, int ownBytes, Runnable onGone) {
+        if (!caller.isOpen()) {
+            onGone.run();
+        } else {
+            replies.add(new Reply(ByteBuffer.wrap(head), ByteBuffer.wrap(body), OVERHEAD_BYTES + ownBytes, onGone));
             peak.reach(replies.size());
             unsentBytes += head.length + body.length;
             heldBytes += OVERHEAD_BYTES + ownBytes;
+            // The write may wait behind thousands of other replies.
+            if (heldBytes - countedBytes > SLICE_BYTES) {
+                count();
+            }
         }
     }
 
@@ -74,6 +84,7 @@ final class ReplyQueue {
     }
 
     void discard() {
+        replies.forEach(reply -> reply.onGone().run());
         replies.clear();
         heldBytes = 0;
         count();
@@ -102,6 +113,7 @@ final class ReplyQueue {
             Reply first = replies.element();
             if (move(first.head(), slice) && move(first.body(), slice)) {
                 heldBytes -= replies.remove().heldBytes();
+                first.onGone().run();
             }
         }
         return slice;

@@ -23,7 +23,14 @@ final class ServerLoop {
     /** What a request's stream, its reply and its place in the router hold beside the text of its headers. */
     private static final long REQUEST_BYTES = 4 << 10;
 
-    private static final long HEADER_BYTES = 128;
+    /** The same for a header or a parameter. */
+    private static final long FIELD_BYTES = 128;
+
+    /** Netty keeps the address, and Vert.x a string of it. */
+    private static final long ADDRESS_COPIES = 2;
+
+    /** Vert.x also keeps the query apart, and decoded with up to two bytes for a character. */
+    private static final long QUERY_COPIES = 3;
 
     private final Context context;
     private final Router router;
@@ -60,6 +67,10 @@ final class ServerLoop {
         caller(connection).ifPresent(caller -> heldBytes.hold(caller, bytes, taken));
     }
 
+    Runnable borrow(Caller caller, SharedBody body) {
+        return body.lendTo(caller, heldBytes);
+    }
+
     void admit(HttpConnection connection) {
         connection.exceptionHandler(_ -> {});
         acceptor.caller(connection).ifPresent(caller -> {
@@ -74,7 +85,7 @@ final class ServerLoop {
 
     void handle(HttpServerRequest request) {
         Caller caller = callers.get(request.connection());
-        if (caller == null) {
+        if (caller == null || !caller.isOpen()) {
             return;
         }
         if (!request.isEnded()) {
@@ -94,9 +105,13 @@ final class ServerLoop {
     }
 
     private Charge beginCharge(Caller caller, HttpServerRequest request) {
-        long bytes = REQUEST_BYTES + Objects.toString(request.uri(), "").length();
+        String address = Objects.toString(request.uri(), "");
+        long bytes = REQUEST_BYTES
+                + ADDRESS_COPIES * address.length()
+                + QUERY_COPIES * Objects.toString(request.query(), "").length()
+                + FIELD_BYTES * Incoming.parametersIn(address);
         for (Map.Entry<String, String> header : request.headers()) {
-            bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
+            bytes += FIELD_BYTES + header.getKey().length() + header.getValue().length();
         }
         Charge charge = new Charge(heldBytes, caller, bytes);
         HttpServerResponse response = request.response();

@@ -1,8 +1,10 @@
 package gavel.node.port;
 
+import io.netty.buffer.Unpooled;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Optional;
 import java.util.function.Function;
@@ -10,6 +12,11 @@ import java.util.function.Function;
 /** Every reply ends here, and counts against its server's budget until the socket has taken it. */
 public final class Unread {
     private Unread() {}
+
+    /** Unlike {@link Buffer#buffer(byte[])}, it makes no copy. */
+    static Buffer wrap(byte[] bytes) {
+        return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
+    }
 
     /** Call it on the request's event loop. */
     public static void end(RoutingContext http, Buffer body) {
@@ -22,11 +29,11 @@ public final class Unread {
     }
 
     /** The same for a body that is kept anyway, however many replies wait with it. */
-    public static void endShared(RoutingContext http, Buffer body) {
-        end(http, 0, response -> response.end(body));
+    public static Future<Void> endShared(RoutingContext http, Buffer body) {
+        return end(http, 0, response -> response.end(body));
     }
 
-    private static void end(RoutingContext http, int ownBytes, Function<HttpServerResponse, Future<Void>> end) {
+    private static Future<Void> end(RoutingContext http, int ownBytes, Function<HttpServerResponse, Future<Void>> end) {
         // The desk serves its page on the loopback alone, and has no budget.
         Optional<ServerLoop> server = ServerLoop.of(http);
         // The reply's stream keeps its request.
@@ -34,5 +41,6 @@ public final class Unread {
                 + server.map(loop -> loop.charge(http.response()).bytes()).orElse(0L);
         Future<Void> taken = end.apply(http.response());
         server.ifPresent(loop -> loop.holdUnread(http.request().connection(), bytes, taken));
+        return taken;
     }
 }

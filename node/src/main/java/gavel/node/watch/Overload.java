@@ -4,6 +4,8 @@ package gavel.node.watch;
 public enum Overload {
     /** Too many large bodies are arriving. */
     LARGE_BODIES,
+    /** Clients hold all the memory that they may. */
+    MEMORY,
     /** Too many questions about receipts are on their way to the core's thread. */
     LOOKUP_QUEUE,
     /** Too many requests wait for the thread that this one needs. */

@@ -53,6 +53,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -341,6 +342,10 @@ class ApiTest {
                 arguments(entries, new byte[100], 400, "not whole entries"),
                 arguments(entries, new byte[Entries.SIZE], 400, "format version 0"),
                 arguments(entries, new byte[513 * Entries.SIZE], 413, "at most 512 entries"),
+                arguments(entries, oldEntries(513), 413, "at most 512 entries"),
+                arguments(entries + "?standbyFor=2", oldEntries(513), 413, "at most 512 entries"),
+                arguments(Urls.STATUS + "?a" + "&a".repeat(32), null, 413, "at most 32 parameters"),
+                arguments(Urls.inheritedName("a".repeat(257)), null, 400, "at most 256 characters"),
                 arguments(entries, null, 405, "methods"),
                 arguments(Urls.auction("day") + "/entries", new byte[1], 400, "auction id"),
                 arguments(Urls.fates(auction), new byte[33], 400, "not whole slots"),
@@ -362,6 +367,16 @@ class ApiTest {
         assertThat(reply.headers().firstValue("content-type")).contains(HttpIncoming.PROBLEM_TYPE);
         assertThat(OpenApi.faults("Problem.Body", new JsonObject(reply.body()))).isEmpty();
         assertThat(reply.body()).contains(detail);
+    }
+
+    /** In the layout of 3.0.0, which is shorter than today's. */
+    private static byte[] oldEntries(int count) {
+        int size = Entries.sizeIn(new byte[] {1});
+        byte[] bytes = new byte[count * size];
+        for (int at = 0; at < bytes.length; at += size) {
+            Arrays.fill(bytes, at, at + 2, (byte) 1);
+        }
+        return bytes;
     }
 
     /** An HTTP client would refuse to send it. */

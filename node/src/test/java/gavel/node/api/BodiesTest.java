@@ -103,8 +103,8 @@ class BodiesTest {
                         Request request = new Request(new HttpIncoming(http), Map.of());
                         bodies.read(request, body -> {
                             kept.set(new WeakReference<>(body));
-                            request.after(Duration.ofHours(1).toMillis(), () -> request.replyEncoded(body));
-                            request.on(stalled, () -> request.replyEncoded(body));
+                            request.after(Duration.ofHours(1).toMillis(), () -> request.replyHere(body));
+                            request.on(stalled, () -> request.replyHere(body));
                             request.replyEmpty();
                         });
                     }),

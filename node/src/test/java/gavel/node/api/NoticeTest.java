@@ -54,6 +54,26 @@ class NoticeTest extends OnFourNodes {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+    void aLongPollThatAsksForOneStillEndsWithItsOwnStatus(HttpClient.Version version) throws Exception {
+        try (HttpClient http = HttpClient.newBuilder()
+                .version(version)
+                .sslContext(PlainHttp.tls(cluster))
+                .build()) {
+            var _ = acknowledged(http, request -> request);
+            assertThat(poll(http, Digest.ZERO)).isEqualTo(404);
+            assertThat(poll(http, auction)).isEqualTo(204);
+        }
+    }
+
+    private static int poll(HttpClient http, Digest id) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.result(id) + "?waitMs=1"))
+                .header(Urls.NOTICE_HEADER, "1")
+                .build();
+        return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+
     /** Sends new bids until one gets a receipt, since the listing may not have reached this validator yet. */
     private static HttpResponse<byte[]> acknowledged(HttpClient http, UnaryOperator<HttpRequest.Builder> headers)
             throws Exception {

@@ -285,7 +285,7 @@ class FramedConnectionTest {
                 request.reply(new byte[0]);
             }
             case "/large" -> request.reply(LARGE);
-            case "/shared" -> request.reply("", new Incoming.SharedBody(LARGE));
+            case "/shared" -> request.reply("", new SharedBody(LARGE));
             case "/costly" -> {
                 newcomer.awaitItsWait();
                 work();

@@ -18,11 +18,17 @@ public final class Limits {
     /** An account's own entries in one reply. */
     public static final int OWN_ENTRIES = 4_096;
 
-    /** The same in an extract, for each auction. */
+    /** The same in an extract, over all its auctions. */
     public static final int EXTRACT_ENTRIES = 32_768;
 
     /** The most that a validator lists of a revoked or suspended key's entries, so that a thief cannot slow the next key. */
     public static final int VOID_ENTRIES = 1_024;
+
+    /** In an address's query. */
+    public static final int PARAMETERS = 32;
+
+    /** Characters of a name, a key or an id in a path. */
+    public static final int PATH_PART = 256;
 
     public static final int ORDER_BYTES = 16 << 20;
     public static final int AUCTIONS_PER_PAGE = 100;

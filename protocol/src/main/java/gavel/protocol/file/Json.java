@@ -24,8 +24,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import gavel.wire.MalformedException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +80,37 @@ public final class Json {
             return MAPPER.writeValueAsBytes(value);
         } catch (JsonProcessingException e) {
             throw new IllegalStateException(value.getClass() + " has no JSON form", e);
+        }
+    }
+
+    /** The same, but it first counts the bytes and tells {@code room} how many there are so far, and that may throw. */
+    public static byte[] encodeWithin(LongConsumer room, Object value) {
+        long[] size = {0};
+        write(value, part -> room.accept(size[0] += part.remaining()));
+        ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(size[0]));
+        write(value, all::put);
+        return all.array();
+    }
+
+    private static void write(Object value, Consumer<ByteBuffer> parts) {
+        OutputStream out = new OutputStream() {
+            @Override
+            public void write(int one) {
+                write(new byte[] {(byte) one}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int from, int count) {
+                parts.accept(ByteBuffer.wrap(bytes, from, count));
+            }
+        };
+        try {
+            MAPPER.writeValue(out, value);
+        } catch (IOException e) {
+            // Jackson wraps what the stream throws.
+            throw e.getCause() instanceof RuntimeException cause
+                    ? cause
+                    : new IllegalStateException(value.getClass() + " has no JSON form", e);
         }
     }
 

@@ -29,6 +29,7 @@ import gavel.wire.Bytes;
 import gavel.wire.Fixed;
 import gavel.wire.Wire;
 import java.io.IOException;
+import java.io.Reader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -48,9 +49,9 @@ final class JsonConventions extends SimpleModule {
 
     JsonConventions() {
         addSerializer(Fixed.class, writer(value -> HEX.formatHex(value.bytes())));
-        addSerializer(byte[].class, writer(HEX::formatHex));
+        addSerializer(byte[].class, hexWriter(bytes -> bytes));
         addDeserializer(byte[].class, reader(HEX::parseHex));
-        addSerializer(Bytes.class, writer(bytes -> HEX.formatHex(bytes.array())));
+        addSerializer(Bytes.class, hexWriter(Bytes::array));
         addDeserializer(Bytes.class, reader(hex -> new Bytes(HEX.parseHex(hex))));
         addSerializer(Money.class, writer(Money::toString));
         addDeserializer(Money.class, reader(JsonConventions::money));
@@ -88,6 +89,38 @@ final class JsonConventions extends SimpleModule {
                 out.writeString(text.apply(value));
             }
         };
+    }
+
+    /** It makes no string, which would take twice the bytes. */
+    private static <T> JsonSerializer<T> hexWriter(Function<T, byte[]> content) {
+        return new JsonSerializer<>() {
+            @Override
+            public void serialize(T value, JsonGenerator out, SerializerProvider provider) throws IOException {
+                byte[] bytes = content.apply(value);
+                out.writeString(new HexDigits(bytes), 2 * bytes.length);
+            }
+        };
+    }
+
+    private static final class HexDigits extends Reader {
+        private final byte[] bytes;
+        private int at;
+
+        HexDigits(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        public int read(char[] to, int from, int most) {
+            int count = Math.min(most, 2 * bytes.length - at);
+            for (int i = 0; i < count; i++, at++) {
+                to[from + i] = at % 2 == 0 ? HEX.toHighHexDigit(bytes[at / 2]) : HEX.toLowHexDigit(bytes[at / 2]);
+            }
+            return count == 0 && most > 0 ? -1 : count;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private static <T> JsonDeserializer<T> reader(Function<String, T> parse) {

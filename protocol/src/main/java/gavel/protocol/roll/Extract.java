@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * verifies reflects every receipt and every order that was confirmed before the question, and before {@link #throughNs}.
  *
  * @param own absent if the question named no key, or one that may read no account
- * @param news for each holding, the entries beyond the asker's cursor, or none if they are more than it {@link RollQuestion#wants wants}
+ * @param news for each holding, the entries beyond the asker's cursor, or none if they are not {@link RollQuestion#wanted wanted}
  */
 public record Extract(
         long serial,
@@ -44,9 +44,12 @@ public record Extract(
     /** What the certificate must be for. It is empty if the rest does not answer the question. */
     public Optional<Digest> statement(RollQuestion question) {
         List<Own.Holding> holdings = holdings();
+        List<Own.Holding> wanted = question.wanted(holdings);
         boolean whole = news.size() == holdings.size()
                 && IntStream.range(0, news.size())
-                        .allMatch(i -> isWhole(question, holdings.get(i).cursor(), news.get(i)));
+                        .allMatch(i -> wanted.contains(holdings.get(i))
+                                ? follows(question, holdings.get(i).cursor(), news.get(i))
+                                : news.get(i).count() == 0);
         return whole ? path.root(question.asker(serial).leaf(own)).map(schedule::statement) : Optional.empty();
     }
 
@@ -61,7 +64,7 @@ public record Extract(
         return certificate.votes().stream().mapToLong(Vote::timeNs).min().orElse(0);
     }
 
-    private static boolean isWhole(RollQuestion question, Cursor cursor, Entries news) {
-        return question.wants(cursor) ? cursor.follows(question.known(cursor.auction()), news) : news.count() == 0;
+    private static boolean follows(RollQuestion question, Cursor cursor, Entries news) {
+        return cursor.follows(question.known(cursor.auction()), news);
     }
 }

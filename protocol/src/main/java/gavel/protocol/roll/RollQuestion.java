@@ -8,6 +8,7 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.ledger.Ledger;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -66,9 +67,23 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
                 .orElseGet(() -> Cursor.start(auction));
     }
 
-    /** Whether an extract with this cursor has the entries up to it. */
-    public boolean wants(Cursor cursor) {
-        return cursor.beyond(known(cursor.auction())) <= mostEntries;
+    /** Those of an extract's holdings whose entries it has. Each in turn is left out if it would take the extract past its limit. */
+    public List<Own.Holding> wanted(List<Own.Holding> holdings) {
+        List<Own.Holding> wanted = new ArrayList<>();
+        long room = Limits.EXTRACT_ENTRIES;
+        for (Own.Holding holding : holdings) {
+            long lacking = lacks(holding);
+            if (lacking <= Math.min(mostEntries, room)) {
+                wanted.add(holding);
+                room -= lacking;
+            }
+        }
+        return wanted;
+    }
+
+    /** How many of its entries are beyond the known ones. */
+    public long lacks(Own.Holding holding) {
+        return holding.cursor().beyond(known(holding.cursor().auction()));
     }
 
     /** A chain that is left out merely comes again. */
