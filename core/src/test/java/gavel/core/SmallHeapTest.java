@@ -542,7 +542,9 @@ class SmallHeapTest {
     private Outcome offer(int validator, int lots) {
         agenda.runFor(Duration.ofSeconds(2));
         List<Outcome> outcomes = new ArrayList<>();
-        up.get(validator).log().order(sign(terms(lots, Duration.ofHours(1))), reply -> outcomes.add(reply.outcome()));
+        up.get(validator)
+                .log()
+                .order(keys.verified(sign(terms(lots, Duration.ofHours(1)))), reply -> outcomes.add(reply.outcome()));
         agenda.runFor(Duration.ofSeconds(1));
         return outcomes.getFirst();
     }

@@ -3,12 +3,14 @@ package gavel.core;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.log.Verified;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Roster;
+import gavel.protocol.ledger.Order;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
@@ -19,6 +21,10 @@ import java.util.stream.IntStream;
 
 /** A cluster with all of its secrets, so that a test can speak as any validator. */
 public record TestCluster(Cluster cluster, List<SigningKey> identities, List<KeyShare> shares, SigningKey exchange) {
+    public Verified<Order> verified(Order order) {
+        return Verified.check(cluster, order).orElseThrow();
+    }
+
     public static TestCluster of(int validators, int quorum, int shards) {
         return of(validators, quorum, shards, Edition.NEWEST);
     }

@@ -159,14 +159,14 @@ final class Exchange {
     void steal(Instruction instruction) {
         Order order = ring.orElseThrow().steal(sign(agenda.nowNs(), witness.logHeight(), instruction));
         giveToLiars(order);
-        dice.pick(doors).call(validator -> validator.log().order(order, _ -> {}));
+        dice.pick(doors).call(validator -> validator.log().order(keys.verified(order), _ -> {}));
     }
 
     /** Tries an order once, which honest validators must not vote for. */
     void slip(Instruction instruction) {
         underPresentKeys(sign(agenda.nowNs(), witness.logHeight(), instruction)).ifPresent(order -> {
             giveToLiars(order);
-            dice.pick(doors).call(validator -> validator.log().order(order, _ -> {}));
+            dice.pick(doors).call(validator -> validator.log().order(keys.verified(order), _ -> {}));
         });
     }
 
@@ -232,7 +232,7 @@ final class Exchange {
             return;
         }
         Machine door = dice.pick(doors);
-        door.call(validator -> validator.log().order(signed, reply -> check(door, signed, reply)));
+        door.call(validator -> validator.log().order(keys.verified(signed), reply -> check(door, signed, reply)));
         agenda.after(AGAIN_NS, () -> press(order));
     }
 

@@ -3,6 +3,7 @@ package gavel.sim;
 import static gavel.sim.world.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.log.Verified;
 import gavel.core.message.CloseMessage;
 import gavel.node.api.AccountViews;
 import gavel.protocol.Money;
@@ -59,7 +60,9 @@ class InsidersTest extends OnFourMachines {
                 KEYS.exchange(),
                 beforeNs,
                 new Order.After(Long.MAX_VALUE, new Instruction.Suspend("anna", true)));
-        machines.forEach(machine -> machine.call(validator -> validator.log().order(backdated, _ -> {})));
+        machines.forEach(machine -> machine.call(validator -> validator
+                .log()
+                .order(Verified.check(validator.self().cluster(), backdated).orElseThrow(), _ -> {})));
         run(5 * SECOND);
         outage.remove();
         assertThat(statuses(bid)).doesNotContain(Status.SUSPENDED);

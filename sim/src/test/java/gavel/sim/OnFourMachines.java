@@ -123,7 +123,7 @@ abstract class OnFourMachines implements Machine.Operator {
     void order(Instruction instruction) {
         Order order =
                 Order.sign(KEYS.cluster(), KEYS.exchange(), nowNs(), new Order.After(Long.MAX_VALUE, instruction));
-        OrderReply reply = ask(1, (validator, then) -> validator.log().order(order, then));
+        OrderReply reply = ask(1, (validator, then) -> validator.log().order(KEYS.verified(order), then));
         assertThat(reply.proof()).isPresent();
         run(200 * MS);
     }

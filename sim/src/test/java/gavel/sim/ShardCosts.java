@@ -235,7 +235,7 @@ final class ShardCosts implements Machine.Operator {
                 keys.exchange(),
                 Agenda.EPOCH_NS + orders++,
                 new Order.After(Long.MAX_VALUE, instruction));
-        agenda.at(atNs, () -> machine(1, 0).call(validator -> validator.log().order(order, _ -> {})));
+        agenda.at(atNs, () -> machine(1, 0).call(validator -> validator.log().order(keys.verified(order), _ -> {})));
     }
 
     /** One bid on each lot, at an even rate up to the close, at each validator in turn. */

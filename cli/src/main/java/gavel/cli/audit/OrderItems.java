@@ -109,7 +109,8 @@ record OrderItems(SignedDay day) {
             case Instruction.Place(var it) ->
                 detail("placement %d: shards %d, pinned accounts %d"
                         .formatted(it.number(), it.shards(), it.pins().size()));
-            case Instruction.Drop _ -> detail("ends a command's earlier attempts, and changes nothing else");
+            case Instruction.Drop _, Instruction.DropV1 _ ->
+                detail("ends a command's earlier attempts, and changes nothing else");
             case Instruction.HandOver order -> cluster("to", order.roster());
             case Instruction.HandOverV1 order ->
                 detail("to epoch " + order.roster().epoch() + " of "

@@ -92,6 +92,14 @@ class MarketUpgradeTest {
     void aCurtailedAuctionIsCutFurtherAndAnAmendedOneClosesAtItsNewOffer() throws Exception {
         assertThat(admin.ok("audit @export" + CLUSTER)).contains("with 150.00 refunded", "PASSED");
         Files.writeString(folder.resolve("offers.csv"), "lot,offered_mw\nnorth,15\n");
+        // A listing waits for the new rules.
+        Files.writeString(folder.resolve("next.csv"), "lot,reserve,deposit\nnorth,1,1\n");
+        admin.ok("exchange list @next.csv --name next --close +1h" + by("operations"));
+        admin.ok("exchange cancel next --reason Trial" + by("operations"));
+        admin.refused("exchange curtail monday @offers.csv" + by("operations"), 1, "two keys");
+        admin.ok("exchange two-signatures off --draft @off.order" + CLUSTER);
+        List.of("a", "b").forEach(key -> admin.ok("exchange sign @off.order --key @" + key + ".key"));
+        admin.ok("exchange send @off.order" + CLUSTER);
         assertThat(admin.ok("exchange curtail monday @offers.csv" + by("operations")))
                 .contains("refunded 75.00");
         admin.refused("bid list --auction open" + as("bert"), 2, "GAVEL_PASSPHRASE_FILE");

@@ -8,6 +8,7 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
 import gavel.protocol.log.History;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,22 @@ record Stretch(
                 .forEach(block -> Fault.unless(
                         block.body().commands().stream().allMatch(command -> command.verify(cluster)),
                         Finding.Kind.LOG,
-                        "block " + block.height() + " holds a command whose signatures do not verify"));
+                        "block %d holds %s whose signatures do not verify".formatted(block.height(), name(block))));
         Map<Long, Ended> settlements = ledger.ended().stream()
                 .filter(ended -> ended.cancelled().isEmpty())
                 .collect(Collectors.toMap(Ended::endedAt, ended -> ended, (first, _) -> first));
         return new Stretch(
                 history, ledger, settlements, checkpoints, inherited.stream().findFirst());
+    }
+
+    private static String name(Block block) {
+        return block.body()
+                .order()
+                .map(order -> "a forged order, %s of %s,"
+                        .formatted(
+                                order.instruction().getClass().getSimpleName(),
+                                Instant.EPOCH.plusNanos(order.issuedNs())))
+                .orElse("a command");
     }
 
     List<SignedOrder> orders(Cluster cluster) {

@@ -19,6 +19,7 @@ import gavel.protocol.log.Phase;
 import gavel.protocol.log.ViewProof;
 import gavel.wire.Digest;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +69,7 @@ final class Agreement {
     private final Links links;
     private final Pool pool;
     private final UrgentOrders urgent;
+    private final Turns turns;
     private final Views views;
     private final Consumer<Block> apply;
     private final Candidates candidates;
@@ -82,13 +84,21 @@ final class Agreement {
     private Round round;
 
     Agreement(
-            Self self, Chain chain, Proofs proofs, Links links, Pool pool, UrgentOrders urgent, Consumer<Block> apply) {
+            Self self,
+            Chain chain,
+            Proofs proofs,
+            Links links,
+            Pool pool,
+            UrgentOrders urgent,
+            Turns turns,
+            Consumer<Block> apply) {
         this.self = self;
         this.chain = chain;
         this.proofs = proofs;
         this.links = links;
         this.pool = pool;
         this.urgent = urgent;
+        this.turns = turns;
         this.patience = new Patience(self, chain.ledger(), pool, proofs.view());
         this.views = new Views(self, proofs, links, pool, patience);
         this.apply = apply;
@@ -235,17 +245,18 @@ final class Agreement {
             return;
         }
         Round asked = round;
-        urgent.body().or(pool::body).ifPresent(body -> {
+        List<Verified<?>> commands = turns.next();
+        if (!commands.isEmpty()) {
             asked.leading = true;
-            self.host().work(Host.Priority.URGENT, () -> new Candidates.Encoded(body), encoded -> {
+            self.host().work(Host.Priority.URGENT, () -> new Candidates.Encoded(commands), encoded -> {
                 asked.leading = false;
                 if (asked.equals(round) && mayVote() && proofs.lock().isEmpty()) {
                     candidates.add(encoded);
-                    propose(chain.next(body, encoded.digest()).orElseThrow(), body);
+                    propose(chain.next(encoded.body(), encoded.digest()).orElseThrow(), encoded.body());
                 }
                 advance();
             });
-        });
+        }
     }
 
     private void propose(BlockHeader header, Body body) {
@@ -293,6 +304,7 @@ final class Agreement {
                 .get(header.commands())
                 .filter(body -> proofs.lock().isPresent()
                         || !(urgent.precede(body)
+                                || candidates.isForged(header.commands())
                                 || body.commands().stream().anyMatch(pool::mustWait)
                                 || body.commands().stream().anyMatch(Command::isRetired)))
                 .ifPresent(body -> {

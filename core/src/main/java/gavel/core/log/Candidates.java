@@ -5,10 +5,14 @@ import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
 import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Command;
 import gavel.protocol.log.Body;
+import gavel.protocol.log.Lock;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,10 +31,24 @@ final class Candidates {
         private final byte[] bytes;
         private final Digest digest;
 
-        Encoded(Body body) {
+        Encoded(List<Verified<?>> commands) {
+            this(new Body(commands.stream().<Command>map(Verified::command).toList()));
+        }
+
+        private Encoded(Body body) {
             this.body = body;
             this.bytes = Wire.encode(body);
             this.digest = Body.digest(bytes);
+        }
+
+        /** The body of a true lock, whose voters have checked it. */
+        static Optional<Encoded> under(Lock lock, Body body) {
+            return Optional.of(new Encoded(body))
+                    .filter(it -> it.digest.equals(lock.header().commands()));
+        }
+
+        Body body() {
+            return body;
         }
 
         Digest digest() {
@@ -47,10 +65,19 @@ final class Candidates {
     private final PeerJobs checking;
     private final Map<Digest, Body> bodies = new HashMap<>();
 
+    /** Release 6.0.0 stored its own proposals unchecked. Such a body is kept, since a quorum may be locked on it. */
+    private final Set<Digest> forged = new HashSet<>();
+
     Candidates(Self self) {
         this.self = self;
         this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, 2);
         STORED.scan(self.store(), body -> bodies.put(body.digest(), body));
+        bodies.forEach((digest, body) ->
+                body.order().filter(order -> !order.verify(self.cluster())).ifPresent(_ -> forged.add(digest)));
+    }
+
+    boolean isForged(Digest digest) {
+        return forged.contains(digest);
     }
 
     Optional<Body> get(Digest digest) {

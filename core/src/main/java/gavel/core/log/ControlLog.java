@@ -42,6 +42,7 @@ public final class ControlLog {
     private final Backfill backfill;
     private final UrgentOrders urgent;
     private final Pool pool;
+    private final Turns turns;
     private final Adoption adoption;
     private final Postponements postponements;
     private final OrderDesk orders;
@@ -74,14 +75,15 @@ public final class ControlLog {
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
         this.join = new SnapshotJoin(self, replica, this::joined);
         this.urgent = new UrgentOrders(self, replica.ledger());
-        this.pool = new Pool(self, replica.ledger(), urgent, this::leader, this::onPooled);
+        this.pool = new Pool(self, replica.ledger(), urgent, this::leader, _ -> advanceSoon());
+        this.turns = new Turns(self.cluster(), replica.ledger(), pool, urgent);
         this.adoption = new Adoption(self, replica.ledger(), pool::submit);
         this.postponements = new Postponements(self, replica.ledger(), entriesTaken);
         this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints, postponements::onFilledIn);
         this.orders = new OrderDesk(self, replica.ledger(), archive, pool, adoption, postponements, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
-                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
+                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, turns, this::apply))
                 : Optional.empty();
         followPlacement();
         adopt(List.of(), () -> {});
@@ -134,25 +136,27 @@ public final class ControlLog {
         pool.submit(command);
     }
 
-    /** Checks an order and gets it logged. While there is no quorum the reply waits. */
-    public void order(Order order, Consumer<OrderReply> reply) {
+    /** Gets an order logged. While there is no quorum the reply waits. */
+    public void order(Verified<Order> order, Consumer<OrderReply> reply) {
         orders.order(order, reply);
     }
 
     /**
-     * Takes a verified order that {@linkplain gavel.protocol.ledger.Instruction#isUrgent is urgent}, also with no quorum and
+     * Takes an order that {@linkplain gavel.protocol.ledger.Instruction#isUrgent is urgent}, also with no quorum and
      * during recovery. It replies true once that is on this disk, if this process has voted for no block that could defeat
      * it, and so will not before the order is {@linkplain UrgentOrders overdue}. A key's revocation outlasts any block, so it is held
      * also after a vote for one of that key's orders.
      */
-    public void hold(Order order, Consumer<Boolean> reply) {
-        if (order.isRetired()) {
+    public void hold(Verified<Order> verified, Consumer<Boolean> reply) {
+        Order order = verified.command();
+        if (order.isRetired() || !ledger().wants(order)) {
             reply.accept(false);
             return;
         }
-        urgent.offer(order);
-        pool.submit(order);
+        pool.add(verified, true);
+        advanceSoon();
         boolean holds = urgent.covers(order)
+                && !urgent.isUndone(order)
                 && !urgent.isPartlyLate(order)
                 && agreement
                         .filter(it -> UrgentOrders.revokesKey(order) || !it.mayHaveVotedAgainst(order))
@@ -265,7 +269,7 @@ public final class ControlLog {
         catchUp.tick();
         join.tick();
         // The pool lacks them after a restart, and may have had no room.
-        urgent.all().forEach(pool::submit);
+        urgent.all().forEach(pool::spread);
         pool.tick();
         adoption.tick();
         reads.tick();
@@ -274,18 +278,13 @@ public final class ControlLog {
         return true;
     }
 
-    /** An urgent order is held however it came, so that one validator that has it is enough to spread it. */
-    private void onPooled(Command command) {
-        urgent.offer(command);
-        advanceSoon();
-    }
-
     private void apply(Block block) {
         proofs.learn(block.commit());
         int bytes = replica.apply(block);
         if (block.height() == proofs.height()) {
             links.passOn(block, bytes);
         }
+        turns.onApplied(block.body());
         postponements.onApplied(block);
         orders.onApplied(block.commit());
         moved();

@@ -97,8 +97,7 @@ final class Locks {
             Lock lock = memory.state().lock().orElseThrow();
             if (latest.map(it -> lock.isAfter(it.lock())).orElse(true) && lock.verify(cluster)) {
                 Optional<Inherited> whole = memory.lockedBody()
-                        .map(Candidates.Encoded::new)
-                        .filter(body -> body.digest().equals(lock.header().commands()))
+                        .flatMap(body -> Candidates.Encoded.under(lock, body))
                         .map(body -> new Inherited(lock, body));
                 latest = whole.isPresent() ? whole : latest;
             }

@@ -1,9 +1,7 @@
 package gavel.core.log;
 
-import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.lane.ShardLimits;
-import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ended;
@@ -28,8 +26,8 @@ import java.util.stream.Stream;
 
 /** Takes the exchange's orders from the API, and answers each once the log has decided it. */
 final class OrderDesk {
-    private static final int MAX_CHECKING = 32;
-    private static final int MAX_CALLERS = 1024;
+    /** For each order in the pool. The first has most likely given up. */
+    private static final int MAX_CALLERS = 8;
 
     /** Two may have given one draft with other signatures, so each is answered for its own. */
     private record Caller(Order order, Consumer<OrderReply> reply) {}
@@ -41,7 +39,6 @@ final class OrderDesk {
     private final Adoption adoption;
     private final Postponements postponements;
     private final IntSupplier entriesTaken;
-    private final PeerJobs checking;
     private final Map<Digest, List<Caller>> waiting = new LinkedHashMap<>();
 
     OrderDesk(
@@ -59,23 +56,21 @@ final class OrderDesk {
         this.adoption = adoption;
         this.postponements = postponements;
         this.entriesTaken = entriesTaken;
-        this.checking = new PeerJobs(self.host(), Host.Priority.NORMAL, MAX_CHECKING);
     }
 
-    void order(Order order, Consumer<OrderReply> reply) {
-        Cluster cluster = self.cluster();
+    void order(Verified<Order> verified, Consumer<OrderReply> reply) {
+        Order order = verified.command();
         if (order.isRetired()) {
             reply.accept(refusal(Refusal.RETIRED));
-            return;
-        }
-        if (ledger.objection(order).isPresent()) {
+        } else if (!ledger.wants(order)) {
             answer(order, reply);
-            return;
-        }
-        // The API has charged the order to its connection.
-        if (!checking.run(
-                self.peer(), () -> 0, () -> Pool.check(cluster, order), size -> checked(order, size, reply))) {
+        } else if (order.instruction() instanceof Instruction.ListAuction && adoption.isDue()) {
+            // An auction keeps the rules of its listing for good, and the new ones are moments away.
             reply.accept(refusal(Refusal.BUSY));
+        } else {
+            lackOfRoom(order)
+                    .or(() -> pool.add(verified, true) ? Optional.empty() : Optional.of(Refusal.BUSY))
+                    .ifPresentOrElse(why -> reply.accept(refusal(why)), () -> await(new Caller(order, reply)));
         }
     }
 
@@ -101,22 +96,11 @@ final class OrderDesk {
         decided.forEach(caller -> answer(caller.order(), caller.reply()));
     }
 
-    private void checked(Order order, Optional<Integer> size, Consumer<OrderReply> reply) {
-        int callers = waiting.values().stream().mapToInt(List::size).sum();
-        Optional<Refusal> lacksRoom = size.flatMap(_ -> lackOfRoom(order));
-        if (size.isEmpty()) {
-            reply.accept(refusal(Refusal.BAD_SIGNATURE));
-        } else if (!ledger.wants(order)) {
-            answer(order, reply);
-        } else if (order.instruction() instanceof Instruction.ListAuction && adoption.isDue()) {
-            // An auction keeps the rules of its listing for good, and the new ones are moments away.
-            reply.accept(refusal(Refusal.BUSY));
-        } else if (lacksRoom.isPresent()) {
-            reply.accept(refusal(lacksRoom.get()));
-        } else if (callers < MAX_CALLERS && pool.add(order, size.get(), true)) {
-            waiting.computeIfAbsent(order.subject(), _ -> new ArrayList<>()).add(new Caller(order, reply));
-        } else {
-            reply.accept(refusal(Refusal.BUSY));
+    private void await(Caller caller) {
+        List<Caller> callers = waiting.computeIfAbsent(caller.order().subject(), _ -> new ArrayList<>());
+        callers.add(caller);
+        if (callers.size() > MAX_CALLERS) {
+            callers.removeFirst().reply().accept(refusal(Refusal.BUSY));
         }
     }
 
@@ -126,7 +110,6 @@ final class OrderDesk {
      */
     private Optional<Refusal> lackOfRoom(Order order) {
         if (!(order.instruction() instanceof Instruction.ListAuction terms)
-                || !ledger.wants(order)
                 || !(ledger.judge(order) instanceof Outcome.Listed)
                 || pool.listings().contains(terms.listing())
                 || postponements.haveRoomFor(terms.listing())) {

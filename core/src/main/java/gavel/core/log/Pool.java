@@ -15,9 +15,7 @@ import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.log.Body;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,10 +36,12 @@ import java.util.stream.Stream;
  * <p>Every process of a shard has its own copy of that shard's cut and hold. So only a few of another shard's go to the
  * leader at once, and copies that have to wait are only {@link Offers offered}. So is a large one, from the start.
  *
- * <p>It is bounded: the ledger wants few commands of each unsettled auction, and orders have a limit.
+ * <p>It is bounded: the ledger wants few commands of each unsettled auction, and orders have a limit, past which each
+ * {@link Source} has a few places of its own.
  */
 final class Pool {
     static final int MAX_ORDERS = 64;
+    private static final int KEPT_PLACES = 8;
     private static final long MAX_ORDER_BYTES = 128 << 20;
     private static final int MAX_UNCHECKED_PER_PEER = 64;
     private static final int MAX_BACKOFF_SHIFT = 2;
@@ -56,7 +56,9 @@ final class Pool {
     }
 
     private static final class Waiting {
+        final Verified<?> verified;
         final Command command;
+        final Optional<Source> source;
         final int bytes;
 
         /** Whether it is this process that must get the command known. */
@@ -72,9 +74,11 @@ final class Pool {
         /** How many more blocks without it count as the leader's progress. An order may have a queue before it. */
         int excuses;
 
-        Waiting(Command command, int bytes, long nowNs) {
-            this.command = command;
-            this.bytes = bytes;
+        Waiting(Verified<?> verified, Optional<Source> source, long nowNs) {
+            this.verified = verified;
+            this.command = verified.command();
+            this.source = source;
+            this.bytes = verified.bytes();
             this.sinceNs = nowNs;
             this.resendNs = nowNs + waitNs();
             this.excuses = command instanceof Order ? 4 * MAX_ORDERS : 4;
@@ -107,31 +111,50 @@ final class Pool {
         this.offers = new Offers(self, waiting::containsKey);
     }
 
-    /** The size of a command that verifies and fits a block. */
-    static Optional<Integer> check(Cluster cluster, Command command) {
-        return Optional.of(size(command))
-                .filter(bytes -> bytes < Body.MAX_BYTES - 8 && !command.isRetired() && command.verify(cluster));
-    }
-
     /** Takes a command that this process made from parts it has verified. */
     void submit(Command command) {
-        Waiting known = waiting.get(command.subject());
-        if (ledger.wants(command) && (known == null || !known.ours)) {
-            add(command, known == null ? size(command) : known.bytes, true);
+        if (isNews(command)) {
+            Optional.ofNullable(waiting.get(command.subject()))
+                    .<Verified<?>>map(known -> known.verified)
+                    .or(() -> Verified.own(self.cluster(), command))
+                    .ifPresent(verified -> add(verified, true));
         }
     }
 
-    /** Takes a verified command that the ledger wants, unless it is an order and there is no room. */
-    boolean add(Command command, int bytes, boolean ours) {
+    /** Sees to it that an order which this process holds gets known, as soon as there is room. */
+    void spread(Verified<?> held) {
+        if (isNews(held.command())) {
+            put(held, true);
+        }
+    }
+
+    private boolean isNews(Command command) {
+        Waiting known = waiting.get(command.subject());
+        return ledger.wants(command) && (known == null || !known.ours);
+    }
+
+    /**
+     * Takes a command that the ledger wants, unless it is an order that is postdated or finds no room. An urgent one is held however it
+     * came, so that one validator that has it is enough to spread it.
+     */
+    boolean add(Verified<?> verified, boolean ours) {
+        urgent.offer(verified);
+        return put(verified, ours);
+    }
+
+    private boolean put(Verified<?> verified, boolean ours) {
+        Command command = verified.command();
         Digest subject = command.subject();
+        Optional<Source> source = command instanceof Order order
+                ? Optional.of(Source.of(order, self.cluster(), ledger))
+                : Optional.empty();
         if (!waiting.containsKey(subject)
                 && command instanceof Order order
-                && !hasRoomForOrder(bytes)
-                && !isFirstRevocation(order)) {
+                && (urgent.isPostdated(order) || !hasRoom(source, verified.bytes()))) {
             return false;
         }
         Waiting entry = waiting.computeIfAbsent(
-                subject, _ -> new Waiting(command, bytes, self.host().monotonicNs()));
+                subject, _ -> new Waiting(verified, source, self.host().monotonicNs()));
         entry.early = mustWait(command);
         offers.onHeld(subject);
         if (ours && !entry.ours) {
@@ -176,7 +199,8 @@ final class Pool {
 
     void onSubmit(Peer from, Command command) {
         Digest subject = command.subject();
-        Optional<PeerJobs.Load> load = lacks(command) ? checking.admit(from, () -> size(command)) : Optional.empty();
+        Optional<PeerJobs.Load> load =
+                lacks(command) ? checking.admit(from, () -> Verified.size(command)) : Optional.empty();
         if (load.isPresent()) {
             Deque<Offered> rivals = unchecked.computeIfAbsent(subject, _ -> new ArrayDeque<>());
             rivals.add(new Offered(load.get(), command));
@@ -207,32 +231,21 @@ final class Pool {
         }
     }
 
-    /** The next block's commands. Closing and settling go before the exchange's orders. */
-    Optional<Body> body() {
-        List<Command> commands = new ArrayList<>();
-        long bytes = Integer.BYTES;
-        for (Waiting entry : due().toList()) {
-            boolean fits = commands.size() < Body.MAX_COMMANDS && bytes + entry.bytes <= Body.MAX_BYTES;
-            if (fits && !(entry.command instanceof Order)) {
-                commands.add(entry.command);
-                bytes += entry.bytes;
-            }
-        }
-        if (commands.isEmpty()) {
-            due().findFirst().ifPresent(entry -> commands.add(entry.command));
-        }
-        return commands.isEmpty() ? Optional.empty() : Optional.of(new Body(commands));
+    /** Those that may be proposed now, in the order of their coming. */
+    List<Verified<?>> due() {
+        return dueEntries().<Verified<?>>map(entry -> entry.verified).toList();
     }
 
     /** How long the leader has kept the longest-waiting command waiting. */
     OptionalLong longestWaitNs() {
         long nowNs = self.host().monotonicNs();
-        return due().mapToLong(entry -> nowNs - entry.sinceNs).max();
+        return dueEntries().mapToLong(entry -> nowNs - entry.sinceNs).max();
     }
 
     /** Whether a cut or a hold is waiting. */
     boolean holdsUpResult() {
-        return due().anyMatch(
+        return dueEntries()
+                .anyMatch(
                         entry -> entry.command instanceof Command.Close || entry.command instanceof Command.HoldShard);
     }
 
@@ -298,7 +311,7 @@ final class Pool {
         }
     }
 
-    private Stream<Waiting> due() {
+    private Stream<Waiting> dueEntries() {
         return waiting.values().stream().filter(entry -> !entry.early);
     }
 
@@ -314,15 +327,19 @@ final class Pool {
         }
         Offered next = rivals.getFirst();
         Cluster cluster = self.cluster();
-        checking.finish(next.load(), () -> check(cluster, next.command()), size -> {
-            rivals.removeFirst();
-            if (size.isEmpty()) {
-                checking.caught(next.from());
-            } else if (lacks(next.command())) {
-                add(next.command(), size.get(), next.from().shard() != 0);
-            }
-            checkNext(subject, rivals);
-        });
+        checking.finish(
+                next.load(),
+                () -> Verified.check(cluster, next.command())
+                        .filter(it -> !it.command().isRetired()),
+                verified -> {
+                    rivals.removeFirst();
+                    if (verified.isEmpty()) {
+                        checking.caught(next.from());
+                    } else if (lacks(next.command())) {
+                        add(verified.get(), next.from().shard() != 0);
+                    }
+                    checkNext(subject, rivals);
+                });
     }
 
     private void sendOn(Waiting entry) {
@@ -371,24 +388,13 @@ final class Pool {
         return ledger.wants(command) && !waiting.containsKey(command.subject());
     }
 
-    /** A stolen key could fill the pool, so there is always room for one order that ends it. */
-    private boolean isFirstRevocation(Order order) {
-        return UrgentOrders.revokesKey(order)
-                && !mustWait(order)
-                && ledger.judge(order) instanceof Outcome.Applied
-                && due().noneMatch(entry -> entry.command instanceof Order other
-                        && other.instruction().equals(order.instruction()));
-    }
-
-    private boolean hasRoomForOrder(int bytes) {
+    private boolean hasRoom(Optional<Source> source, int bytes) {
         List<Waiting> orders = waiting.values().stream()
                 .filter(entry -> entry.command instanceof Order)
                 .toList();
-        return orders.size() < MAX_ORDERS
-                && orders.stream().mapToLong(entry -> entry.bytes).sum() + bytes <= MAX_ORDER_BYTES;
-    }
-
-    private static int size(Command command) {
-        return Wire.encode(Command.class, command).length;
+        long own = orders.stream().filter(entry -> entry.source.equals(source)).count();
+        return own == 0
+                || ((orders.size() < MAX_ORDERS || own < KEPT_PLACES)
+                        && orders.stream().mapToLong(entry -> entry.bytes).sum() + bytes <= MAX_ORDER_BYTES);
     }
 }

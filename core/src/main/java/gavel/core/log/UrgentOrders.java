@@ -7,6 +7,7 @@ import gavel.core.host.Table;
 import gavel.core.host.Timer;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Instruction;
@@ -14,8 +15,11 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.log.Body;
+import gavel.protocol.market.Capacity;
+import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -34,39 +38,118 @@ import java.util.stream.Stream;
  * <p>The revocation of one of the exchange's keys goes ahead of all that this key has signed, and no order that needs the key stands in anything's way meanwhile.
  */
 final class UrgentOrders {
+    /** For each {@link Source}. The ledger judges all of them again after each block, so their size counts too. */
     private static final int MAX_HELD = 256;
+
+    private static final int MAX_HELD_BYTES = 4 << 20;
     private static final Table<Order> STORED = new Table<>("log-cancellation", Order.class);
     private static final Domain SIGNERS = new Domain("held-signers");
+
+    private static final class Held {
+        final Verified<?> verified;
+        final Order order;
+        final Source source;
+
+        /** An amendment's is the hash of all its lots. */
+        final Digest topic;
+
+        Held(Verified<?> verified, Order order, Source source) {
+            this.verified = verified;
+            this.order = order;
+            this.source = source;
+            this.topic = order.instruction().topic();
+        }
+    }
 
     private final Cluster cluster;
     private final Host host;
     private final Store store;
     private final Ledger ledger;
-    private final List<Order> stored = new ArrayList<>();
+    private final List<Held> stored = new ArrayList<>();
 
     /** Those of them that would take effect now. */
-    private final List<Order> held = new ArrayList<>();
+    private final List<Held> held = new ArrayList<>();
 
     UrgentOrders(Self self, Ledger ledger) {
         this.cluster = self.cluster();
         this.host = self.host();
         this.store = host.store();
         this.ledger = ledger;
-        STORED.scan(store, stored::add);
+        List<Order> found = new ArrayList<>();
+        STORED.scan(store, found::add);
+        // Release 6.0.0 stored orders with a false signature.
+        for (Order order : found) {
+            Verified.check(cluster, order).ifPresentOrElse(it -> stored.add(held(it, order)), () -> delete(order));
+        }
         dropSpent();
     }
 
-    /** Holds a verified command if it is an urgent order that would take effect, and no repeat of one that is held. */
-    void offer(Command command) {
-        if (command instanceof Order order
-                && (stored.size() < MAX_HELD || revokesKey(order))
-                && takesEffect(order)
+    /** Holds it if it is an urgent order that would take effect, adds to those that are held, and has a place. */
+    void offer(Verified<?> verified) {
+        if (!(verified.command() instanceof Order order
+                && order.instruction().isUrgent()
                 // Anyone can add a signature, so those of strangers make no further attempt.
-                && !covers(order, ledger.exchangeKeys()::knows)) {
-            held.add(order);
-            stored.add(order);
-            STORED.put(store, order, placeOf(order));
+                && !covers(order, ledger.exchangeKeys()::knows)
+                && takesEffect(order))) {
+            return;
         }
+        Held fresh = held(verified, order);
+        List<Held> replaced =
+                stored.stream().filter(old -> replaces(fresh, old)).toList();
+        List<Held> rivals = stored.stream()
+                .filter(old -> sharePlaces(fresh, old) && !replaced.contains(old))
+                .toList();
+        if (rivals.size() < MAX_HELD
+                && rivals.stream().mapToInt(old -> old.verified.bytes()).sum() < MAX_HELD_BYTES
+                && held.stream().noneMatch(other -> replaces(other, fresh))) {
+            held.add(fresh);
+            stored.add(fresh);
+            STORED.put(store, order, placeOf(order));
+            replaced.forEach(this::forget);
+        }
+    }
+
+    /** One cancellation ends an auction and one revocation a key, so others of their kind must never take their place. */
+    private static boolean sharePlaces(Held one, Held other) {
+        boolean isFinal = one.order.instruction() instanceof Instruction.Cancel || revokesKey(one.order);
+        return one.source.equals(other.source) && (!isFinal || one.topic.equals(other.topic));
+    }
+
+    /** Whether both amend, and the earlier would leave no trace once the later is logged. */
+    private static boolean replaces(Held later, Held earlier) {
+        return later.order.ranksByDate()
+                && later.source.equals(earlier.source)
+                && later.order.issuedNs() > earlier.order.issuedNs()
+                && later.order.instruction() instanceof Instruction.Amend last
+                && earlier.order.instruction() instanceof Instruction.Amend first
+                && last.auction().equals(first.auction())
+                && first.lots().stream().allMatch(lot -> levelOf(lot, last).isPresent());
+    }
+
+    /** Whether another held order will end it, or undo some of it. */
+    boolean isUndone(Order order) {
+        return held.stream().map(it -> it.order).anyMatch(other -> switch (order.instruction()) {
+            case Instruction.Revoke revoke ->
+                other.instruction() instanceof Instruction.Revoke rival
+                        && rival.account().equals(revoke.account())
+                        && !rival.equals(revoke)
+                        && (order.ranksByDate()
+                                ? other.issuedNs() > order.issuedNs()
+                                : other.issuedNs() < order.issuedNs());
+            case Instruction.Amend amend ->
+                other.issuedNs() > order.issuedNs()
+                        && other.instruction() instanceof Instruction.Amend later
+                        && later.auction().equals(amend.auction())
+                        && amend.lots().stream()
+                                .anyMatch(
+                                        lot -> !levelOf(lot, later).orElse(lot).equals(lot));
+            default -> false;
+        });
+    }
+
+    private static Optional<Capacity.Level> levelOf(Capacity.Level lot, Instruction.Amend amend) {
+        int at = Collections.binarySearch(amend.lots(), lot, Comparator.comparingInt(Capacity.Level::lot));
+        return at < 0 ? Optional.empty() : Optional.of(amend.lots().get(at));
     }
 
     /** Whether this order is held, or an attempt at it that can do all that it can. */
@@ -78,6 +161,7 @@ final class UrgentOrders {
     private boolean covers(Order order, Predicate<VerifyingKey> matters) {
         List<VerifyingKey> keys = order.keys(cluster).stream().filter(matters).toList();
         Stream<Order> attempts = held.stream()
+                .map(it -> it.order)
                 .filter(other -> other.instruction().equals(order.instruction())
                         && other.keys(cluster).containsAll(keys));
         if (revokesKey(order)) {
@@ -90,43 +174,41 @@ final class UrgentOrders {
                 && (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
     }
 
-    /** The block that a leader proposes before any other. */
-    Optional<Body> body() {
-        return held.stream()
-                .filter(order -> !isOverdue(order))
-                .sorted(Comparator.comparing((Order order) -> !revokesKey(order))
-                        .thenComparingLong(Order::issuedNs))
-                .map(order -> new Body(List.of(order)))
-                .filter(body -> !precede(body))
-                .findFirst();
-    }
-
-    List<Order> all() {
-        return List.copyOf(held);
+    List<Verified<?>> all() {
+        return held.stream().<Verified<?>>map(it -> it.verified).toList();
     }
 
     /** Whether a held order must come before this block. */
     boolean precede(Body body) {
+        Optional<Digest> topic = held.isEmpty() ? Optional.empty() : topicOf(body);
         return held.stream()
-                .filter(order -> !isBeingRevoked(order))
-                .anyMatch(order -> isOverdue(order) ? overtakes(body, order) : defeats(body, order));
+                .anyMatch(it -> ((!isOverdue(it.order) && racesWith(body, it.order))
+                                || overtakes(body, topic, it.order, it.topic))
+                        && !isBeingRevoked(it.order));
     }
 
     /** Whether the order is postdated or overdue, or would overtake one that is overdue. That one may still be needed for other auctions. */
     boolean mustWait(Order order) {
+        Body body = new Body(List.of(order));
         return isPostdated(order)
                 || isOverdue(order)
-                || held.stream().anyMatch(other -> isOverdue(other) && overtakes(new Body(List.of(order)), other));
+                || held.stream()
+                        .anyMatch(it -> isOverdue(it.order) && overtakes(body, topicOf(body), it.order, it.topic));
     }
 
     /** Whether the order may do less after this block than before it. */
     boolean defeats(Body body, Order order) {
-        if (revokesKey(order)) {
-            return body.order().filter(other -> ends(order, other)).isPresent();
-        }
-        return body.commands().stream().anyMatch(command -> endsItsTime(command, order))
-                || overtakes(body, order)
-                || cancelsItsAuction(body, order);
+        return racesWith(body, order)
+                || (body.order().isPresent()
+                        && overtakes(
+                                body, topicOf(body), order, order.instruction().topic()));
+    }
+
+    private boolean racesWith(Body body, Order order) {
+        return revokesKey(order)
+                ? body.order().filter(other -> ends(order, other)).isPresent()
+                : body.commands().stream().anyMatch(command -> endsItsTime(command, order))
+                        || cancelsItsAuction(body, order);
     }
 
     /** Whether an order that voids bids already comes too late for an auction that closes after its date. */
@@ -139,17 +221,30 @@ final class UrgentOrders {
     /** Forgets those that are logged, or can no longer take effect. */
     void dropSpent() {
         held.clear();
-        for (Order order : List.copyOf(stored)) {
-            if (takesEffect(order)) {
-                held.add(order);
-            } else if (!mayYetTakeEffect(order)) {
-                stored.remove(order);
-                STORED.delete(store, placeOf(order));
-                // Releases up to 3.0.0 stored a cancellation under its auction.
-                if (order.instruction() instanceof Instruction.Cancel cancel) {
-                    STORED.delete(store, cancel.auction());
-                }
+        for (Held it : List.copyOf(stored)) {
+            if (takesEffect(it.order)) {
+                held.add(it);
+            } else if (!mayYetTakeEffect(it.order)) {
+                forget(it);
             }
+        }
+    }
+
+    private Held held(Verified<?> verified, Order order) {
+        return new Held(verified, order, Source.of(order, cluster, ledger));
+    }
+
+    private void forget(Held it) {
+        held.remove(it);
+        stored.remove(it);
+        delete(it.order);
+    }
+
+    private void delete(Order order) {
+        STORED.delete(store, placeOf(order));
+        // Releases up to 3.0.0 stored a cancellation under its auction.
+        if (order.instruction() instanceof Instruction.Cancel cancel) {
+            STORED.delete(store, cancel.auction());
         }
     }
 
@@ -168,12 +263,13 @@ final class UrgentOrders {
 
     /** Whether it falls with the keys whose revocations are held. Anyone can add a signature that it does not need. */
     private boolean isBeingRevoked(Order order) {
-        List<VerifyingKey> revoked =
-                held.stream().flatMap(other -> keyRevokedBy(other).stream()).toList();
+        List<VerifyingKey> revoked = held.stream()
+                .flatMap(other -> keyRevokedBy(other.order).stream())
+                .toList();
         List<VerifyingKey> left = new ArrayList<>(order.keys(cluster));
         return !revokesKey(order)
                 && left.removeAll(revoked)
-                && ledger.exchangeKeys().objection(left, order).isPresent();
+                && ledger.objection(left, order).isPresent();
     }
 
     private Optional<VerifyingKey> keyRevokedBy(Order order) {
@@ -190,25 +286,30 @@ final class UrgentOrders {
                         .isPresent();
     }
 
-    private boolean isPostdated(Order order) {
+    /** The ledger forgets orders by their dates, so only the root may choose a future one. */
+    boolean isPostdated(Order order) {
         return order.issuedNs() > host.wallNs() + Timer.ORDER_AHEAD.ns()
                 && !ledger.exchangeKeys().isRoot(order.keys(cluster));
     }
 
     private boolean isOverdue(Order order) {
-        return ledger.reachesBack(order, host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns());
+        return ledger.reaches(order, closeNs -> closeNs < host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns());
     }
 
     private boolean endsItsTime(Command command, Order order) {
         if (order.instruction() instanceof Instruction.Cancel cancel) {
             // A close entry that waits for another auction comes with that one's settlement.
-            return command instanceof Command.Settle
+            return (command instanceof Command.Settle
+                            && ledger.auction(cancel.auction())
+                                    .filter(Auction::hasCuts)
+                                    .isPresent())
                     || (command instanceof Command.Close close
                             && close.auction().equals(cancel.auction()));
         }
         return command instanceof Command.Close close
                 && ledger.auction(close.auction())
-                        .filter(auction -> order.issuedNs() < auction.listing().closeNs())
+                        .filter(cut -> ledger.reaches(
+                                order, closeNs -> closeNs == cut.listing().closeNs()))
                         .isPresent();
     }
 
@@ -216,12 +317,16 @@ final class UrgentOrders {
      * Any order on its topic would end it. Only an urgent one that is no younger may, since that reaches as many auctions.
      * The oldest is then in nobody's way, so processes that hold different attempts cannot block each other.
      */
-    private boolean overtakes(Body body, Order order) {
-        return body.order()
-                .filter(other ->
-                        other.instruction().topic().equals(order.instruction().topic()))
-                .filter(other -> other.issuedNs() > order.issuedNs() || !takesEffect(other))
-                .isPresent();
+    private boolean overtakes(Body body, Optional<Digest> bodysTopic, Order order, Digest topic) {
+        return !revokesKey(order)
+                && bodysTopic.equals(Optional.of(topic))
+                && body.order()
+                        .filter(other -> other.issuedNs() > order.issuedNs() || !takesEffect(other))
+                        .isPresent();
+    }
+
+    private static Optional<Digest> topicOf(Body body) {
+        return body.order().map(order -> order.instruction().topic());
     }
 
     /** A cancellation of any age would end a change of lots, which a postponement would then list as they were. */

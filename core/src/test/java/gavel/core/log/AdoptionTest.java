@@ -134,7 +134,7 @@ class AdoptionTest {
 
     private Outcome order(LogNet net, Instruction instruction) {
         List<OrderReply> replies = new ArrayList<>();
-        net.log(1).order(market.order(instruction), replies::add);
+        net.log(1).order(market.keys.verified(market.order(instruction)), replies::add);
         net.msUntil(() -> !replies.isEmpty());
         return replies.getFirst().outcome();
     }

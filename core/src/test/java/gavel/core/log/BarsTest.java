@@ -102,7 +102,9 @@ class BarsTest {
         list("day", NOON);
         long height = ledger.height();
         give(revoke(2));
-        assertThat(log(market.order(height, revoke(3)))).isEqualTo(new Outcome.Crossed());
+        assertThat(log(Order.sign(
+                        market.cluster, market.keys.exchange(), NOON - 1, new Order.AtLeast(height, revoke(3)))))
+                .isEqualTo(new Outcome.Crossed());
         ledger.apply(List.of(market.close("day", 0)));
 
         assertThat(give(revoke(3))).isEqualTo(barred(false, ids("day"), ids()));

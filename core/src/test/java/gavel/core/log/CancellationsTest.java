@@ -57,7 +57,7 @@ class CancellationsTest {
     @Test
     void oneGivenAsAnOrdinaryOrderToOneValidatorIsHeldByAllThatAreUp() {
         IntStream.of(1, 6, 7).forEach(validator -> net.kill(validator, 0));
-        net.log(4).order(cancel, _ -> {});
+        net.log(4).order(market.keys.verified(cancel), _ -> {});
         net.runMs(1000);
         net.kill(4, 0);
         net.start(1, 6, 7);
@@ -143,7 +143,7 @@ class CancellationsTest {
                 cancel.issuedNs(),
                 new Order.After(2, cancel.instruction()));
         List<Boolean> held = new ArrayList<>();
-        IntStream.of(5, 6, 7).forEach(validator -> net.log(validator).hold(fresh, held::add));
+        IntStream.of(5, 6, 7).forEach(validator -> net.log(validator).hold(market.keys.verified(fresh), held::add));
         net.msUntil(() -> held.size() == 3);
         assertThat(held).containsOnly(true);
 
@@ -215,7 +215,8 @@ class CancellationsTest {
 
     private List<Boolean> hold(Order order, int... validators) {
         List<Boolean> replies = new ArrayList<>();
-        IntStream.of(validators).forEach(validator -> net.log(validator).hold(order, replies::add));
+        IntStream.of(validators)
+                .forEach(validator -> net.log(validator).hold(market.keys.verified(order), replies::add));
         net.msUntil(() -> replies.size() == validators.length);
         return replies;
     }

@@ -69,7 +69,7 @@ class CapacityTest {
         for (int mw : List.of(60, 80, 60)) {
             net.log(1)
                     .hold(
-                            market.order(1, amend(0, mw)),
+                            market.keys.verified(market.order(1, amend(0, mw))),
                             holds -> assertThat(holds).isTrue());
             net.runMs(100);
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.TestCluster;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Edition;
 import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Instruction;
@@ -17,15 +18,20 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Role;
 import gavel.protocol.ledger.Snapshot;
+import gavel.protocol.market.Capacity;
 import gavel.wire.Wire;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which keys the ledger lets give which orders. */
 class ExchangeKeysTest {
@@ -108,7 +114,7 @@ class ExchangeKeysTest {
         assertThat(List.of(
                         give(PAY, anna, boris),
                         give(newKey, anna, first),
-                        give(Market.credit("more", "alice", 1), boris)))
+                        give(Market.credit("more", "alice", 1), boris, first)))
                 .containsOnly(APPLIED);
     }
 
@@ -139,18 +145,18 @@ class ExchangeKeysTest {
     void noByteOfASignedOrderCanBeChanged() {
         Order order = signed(PAY, grant("anna", MONEY), grant("boris", MONEY));
         byte[] bytes = Wire.encode(order);
-        assertThat(order.verify(market.cluster) && Order.isSigned(market.cluster, ledger.exchangeKeys(), bytes))
+        assertThat(order.verify(market.cluster) && Order.isWorthDecoding(market.cluster, ledger.exchangeKeys(), bytes))
                 .isTrue();
-        assertThat(Order.isSigned(market.cluster, ExchangeKeys.of(market.cluster.roster()), bytes))
+        assertThat(Order.isWorthDecoding(market.cluster, ExchangeKeys.of(market.cluster.roster()), bytes))
                 .isFalse();
         for (int at = 0; at < bytes.length; at++) {
             byte[] changed = bytes.clone();
             changed[at] ^= 1;
-            assertThat(Order.isSigned(market.cluster, ledger.exchangeKeys(), changed)
+            assertThat(Order.isWorthDecoding(market.cluster, ledger.exchangeKeys(), changed)
                             && Wire.decode(Order.class, changed).verify(market.cluster))
                     .as("byte %d", at)
                     .isFalse();
-            assertThat(Order.isSigned(market.cluster, ledger.exchangeKeys(), Arrays.copyOf(bytes, at)))
+            assertThat(Order.isWorthDecoding(market.cluster, ledger.exchangeKeys(), Arrays.copyOf(bytes, at)))
                     .isFalse();
         }
         assertThat(new Order(order.issuedNs(), order.signers(), new Order.After(9, PAY), order.signature())
@@ -163,10 +169,10 @@ class ExchangeKeysTest {
         SigningKey stolen = grant("stolen", MARKET, MONEY);
         Instruction revoke = new Instruction.RevokeKey("stolen");
         Order revocation = signed(revoke, first);
-        Order earliest = signed(new Instruction.Drop(revoke.topic()), stolen);
+        Order earliest = signed(new Instruction.DropV1(revoke.topic()), stolen);
         ledger.apply(List.of(earliest));
         for (int flood = 0; flood < 4096; flood++) {
-            ledger.apply(List.of(signed(new Instruction.Drop(revoke.topic()), stolen)));
+            ledger.apply(List.of(signed(new Instruction.DropV1(revoke.topic()), stolen)));
         }
         Order waiting = signed(PAY, stolen);
         assertThat(ledger.judge(revocation)).isEqualTo(APPLIED);
@@ -177,12 +183,61 @@ class ExchangeKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a drop names only a hash, which shows no role", withExceptions = AssertionError.class)
     void aKeyCannotMakeAnotherRolesOrderLapse() {
         SigningKey operations = grant("operations", MARKET);
-        Order waiting = signed(PAY, grant("anna", MONEY));
-        ledger.apply(List.of(signed(new Instruction.Drop(PAY.topic()), operations)));
+        SigningKey anna = grant("anna", ACCOUNTS);
+        List<Instruction> drops = List.of(
+                Instruction.Drop.listings("day"),
+                Instruction.Drop.cancellations(market.id("day")),
+                Instruction.Drop.keys("alice"));
+        assertThat(drops).map(drop -> ledger.wants(signed(drop, operations))).containsExactly(true, true, false);
+        assertThat(drops).map(drop -> ledger.wants(signed(drop, anna))).containsExactly(false, false, true);
+        assertThat(signed(new Instruction.DropV1(PAY.topic()), operations).isRetired())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norCanItByTheDatesThatTheLedgerForgets(boolean postdates) {
+        SigningKey operations = grant("operations", MARKET);
+        SigningKey anna = grant("anna", MONEY);
+        long nowNs = 1_000_000;
+        LongConsumer drop = dateNs -> ledger.apply(List.of(Order.sign(
+                market.cluster,
+                operations,
+                dateNs,
+                new Order.After(ledger.height(), Instruction.Drop.listings("day")))));
+        LongStream.range(0, 4200).forEach(order -> drop.accept((postdates ? 2 * nowNs : nowNs / 2) + 2 * order));
+        Order waiting = Order.sign(market.cluster, anna, nowNs, new Order.After(ledger.height(), PAY));
+        drop.accept((postdates ? 2 * nowNs : nowNs / 2) + 207);
+
+        assertThat(ledger.wants(waiting)).isTrue();
         assertThat(ledger.judge(waiting)).isEqualTo(APPLIED);
+    }
+
+    @Test
+    void norKeepANameFromBeingListed() {
+        assertThat(give(new Instruction.Recall(List.of("day")), grant("operations", MARKET)))
+                .isEqualTo(new Outcome.Refused(Refusal.NOT_PERMITTED, ""));
+        assertThat(give(market.list("day"), first)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V6", "V7"})
+    void oneKeyMakesNoMoneyFromV7On(Edition rules) {
+        market = new Market(TestCluster.of(3, 2, 1, rules));
+        ledger = new Ledger(market.cluster);
+        SigningKey anna = grant("anna", MONEY, MARKET);
+        SigningKey boris = grant("boris", MONEY, MARKET);
+        give(new Instruction.TwoSignatures(true), first);
+        List<Instruction> orders = List.of(
+                Market.credit("more", "alice", 1),
+                new Instruction.Curtail(market.id("day"), 0, List.of(new Capacity.Level(0, 0)), List.of(), List.of()));
+
+        assertThat(orders)
+                .map(order -> ledger.objection(signed(order, anna)))
+                .containsOnly(Optional.of(Refusal.SECOND_SIGNATURE).filter(_ -> rules == Edition.V7));
+        assertThat(orders).allMatch(order -> ledger.wants(signed(order, anna, boris)));
     }
 
     @Test
@@ -217,7 +272,7 @@ class ExchangeKeysTest {
         market = next;
         ledger = new Ledger(next.cluster);
         assertThat(give(inherit, first)).isEqualTo(APPLIED);
-        assertThat(List.of(signed(Market.credit("more", "alice", 1), first), signed(PAY, anna, gone)))
+        assertThat(List.of(signed(Market.enrol("bob", 2), first), signed(PAY, anna, gone)))
                 .noneMatch(ledger::wants);
         assertThat(List.of(give(PAY, anna, boris), give(new Instruction.RevokeKey("anna"), root[1], root[2])))
                 .containsOnly(APPLIED);

@@ -229,8 +229,10 @@ class FollowingTest {
 
     @Test
     void anOrderForAnotherClusterNeverReachesTheLog() {
-        OrderReply reply = reply(market.next(1).order(Market.enrol("alice", 1)));
-        assertThat(reply.outcome()).isEqualTo(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""));
+        Order order = market.next(1).order(Market.enrol("alice", 1));
+        assertThat(Verified.check(market.cluster, order)).isEmpty();
+        net.log(1).submit(order);
+        net.runMs(2_000);
         assertThat(net.log(1).ledger().height()).isZero();
     }
 
@@ -288,7 +290,7 @@ class FollowingTest {
 
     private OrderReply reply(Order order) {
         List<OrderReply> replies = new ArrayList<>();
-        net.log(1).order(order, replies::add);
+        net.log(1).order(market.keys.verified(order), replies::add);
         net.msUntil(() -> !replies.isEmpty());
         net.runMs(3);
         return replies.getFirst();

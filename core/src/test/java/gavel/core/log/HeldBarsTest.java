@@ -369,7 +369,11 @@ class HeldBarsTest {
     }
 
     private Order signed(long issuedNs, long height, Instruction instruction) {
-        return Order.sign(market.cluster, market.keys.exchange(), issuedNs, new Order.After(height, instruction));
+        return Order.sign(
+                market.cluster,
+                market.keys.exchange(),
+                issuedNs,
+                instruction.isUrgent() ? new Order.AtLeast(height, instruction) : new Order.After(height, instruction));
     }
 
     private List<Boolean> cancelAndThenWithdraw(int... holders) {
@@ -380,14 +384,15 @@ class HeldBarsTest {
 
     private Outcome order(Order order) {
         List<Outcome> outcomes = new ArrayList<>();
-        net.log(1).order(order, reply -> outcomes.add(reply.outcome()));
+        net.log(1).order(market.keys.verified(order), reply -> outcomes.add(reply.outcome()));
         net.msUntil(() -> !outcomes.isEmpty());
         return outcomes.getFirst();
     }
 
     private List<Boolean> hold(Order order, int... validators) {
         List<Boolean> replies = new ArrayList<>();
-        IntStream.of(validators).forEach(validator -> net.log(validator).hold(order, replies::add));
+        IntStream.of(validators)
+                .forEach(validator -> net.log(validator).hold(market.keys.verified(order), replies::add));
         net.msUntil(() -> replies.size() == validators.length);
         return replies;
     }

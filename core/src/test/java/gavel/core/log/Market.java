@@ -107,6 +107,12 @@ final class Market {
         return sign(new Order.After(height, instruction));
     }
 
+    /** An urgent one as the exchange's client signs it, dated some seconds after the last. */
+    Order urgent(long leastHeight, Instruction instruction, SigningKey key) {
+        issuedNs += 3_000_000_000L;
+        return Order.sign(cluster, key, issuedNs, new Order.AtLeast(leastHeight, instruction));
+    }
+
     Draft draft(long height, Instruction instruction) {
         return new Draft(cluster.id(), ++issuedNs, new Order.After(height, instruction), List.of());
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
+import gavel.core.message.LogMessage;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -100,6 +101,15 @@ class OvertakenOrdersTest {
 
         give(older.instruction());
         assertThat(ledger.isRevoked(key(3))).isTrue();
+    }
+
+    @Test
+    void aDraftedRevocationLapsesAndVoidsNothing() {
+        Order logged = sign(Signer.WITH_THE_HEIGHT, new Instruction.Revoke("alice", key(3)));
+        Order drafted = sign(Signer.WITH_THE_HEIGHT, new Instruction.Revoke("alice", key(2)));
+        log(logged);
+        assertThat(log(drafted)).isEqualTo(OVERTAKEN);
+        assertThat(ledger.account("alice").orElseThrow().key()).isEqualTo(key(3));
     }
 
     @Test
@@ -200,8 +210,8 @@ class OvertakenOrdersTest {
         net.msUntilHeight(1);
         Order dated = market.datedOrder(new Instruction.Cancel(market.id("day"), "storm"));
         List<Object> replies = new ArrayList<>();
-        net.log(1).order(dated, reply -> replies.add(reply.outcome()));
-        net.logs().forEach(log -> log.hold(dated, replies::add));
+        net.log(1).order(market.keys.verified(dated), reply -> replies.add(reply.outcome()));
+        net.logs().forEach(log -> log.hold(market.keys.verified(dated), replies::add));
         net.runMs(5000);
         assertThat(replies).containsExactly(new Outcome.Refused(Refusal.RETIRED, ""), false, false, false, false);
         net.log(1).submit(market.order(enrol("alice", 1)));
@@ -251,7 +261,7 @@ class OvertakenOrdersTest {
         net.lose = packet -> packet.from().validator() == 1 || packet.to().validator() == 1;
         Order attempt = market.order(1, SUSPEND);
         List<OrderReply> replies = new ArrayList<>();
-        net.log(1).order(attempt, replies::add);
+        net.log(1).order(market.keys.verified(attempt), replies::add);
         for (Order later : List.of(market.order(SUSPEND), market.order(READMIT))) {
             net.log(2).submit(later);
             net.msUntil(() -> net.log(2).ledger().decided(later).isPresent());
@@ -264,16 +274,16 @@ class OvertakenOrdersTest {
 
     @Test
     void anOrderThatIsForgottenInItsOwnBlockStillGetsItsOutcome() {
-        TestCluster pair = TestCluster.of(2, 2, 1);
+        TestCluster pair = TestCluster.of(2, 2, 1, Edition.V6);
         Market small = new Market(pair);
         Order slow = small.order(enrol("alice", 1));
-        LogNet net = new LogNet(pair);
+        LogNet net = new LogNet(pair, packet -> packet.message() instanceof LogMessage.RulesVote);
         for (int height = 1; height <= 4096; height++) {
             net.log(1).submit(small.order(READMIT));
             net.msUntilHeight(height);
         }
         List<OrderReply> replies = new ArrayList<>();
-        net.log(1).order(slow, replies::add);
+        net.log(1).order(pair.verified(slow), replies::add);
         net.msUntil(() -> !replies.isEmpty());
         assertThat(net.log(1).ledger().decided(slow)).isEmpty();
         assertThat(replies.getFirst().proof().flatMap(proof -> proof.outcome(small.cluster, slow)))
@@ -290,7 +300,7 @@ class OvertakenOrdersTest {
         net.log(2).submit(market.order(market.list("day")));
         net.msUntilHeight(2);
         List<Boolean> holds = new ArrayList<>();
-        net.log(1).hold(attempt, holds::add);
+        net.log(1).hold(market.keys.verified(attempt), holds::add);
         net.msUntilHeight(3);
         assertThat(holds).containsExactly(false);
         assertThat(net.log(1).ledger().auction(market.id("day"))).isPresent();

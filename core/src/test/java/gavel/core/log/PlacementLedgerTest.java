@@ -159,7 +159,7 @@ class PlacementLedgerTest {
         Placement next = seven.cluster.placement().next(1, 0, List.of(), Map.of("alice", 0));
         for (Instruction instruction : List.of(new Instruction.Place(next), enrol("alice", 1))) {
             Order order = seven.order(instruction);
-            net.logs().forEach(log -> log.order(order, _ -> {}));
+            net.logs().forEach(log -> log.order(seven.keys.verified(order), _ -> {}));
             net.runMs(5000);
         }
         assertThat(net.logs()).allSatisfy(log -> {

@@ -101,10 +101,10 @@ class StolenKeyTest {
     void aDraftThatLosesOneSetOfSignaturesIsNotRefusedUnderAnother() {
         loseTheQuorum();
         hold(revocation(), 1, 2, 3, 4);
-        Draft draft = market.draft(HEIGHT, new Instruction.Drop(Digest.ZERO));
+        Draft draft = market.draft(HEIGHT, Instruction.Drop.cancellations(Digest.ZERO));
         List<Outcome> said = new ArrayList<>();
         for (SigningKey key : List.of(stolen, market.keys.exchange())) {
-            net.log(2).order(draft.signedBy(key).order(), reply -> said.add(reply.outcome()));
+            net.log(2).order(market.keys.verified(draft.signedBy(key).order()), reply -> said.add(reply.outcome()));
             net.runMs(100);
         }
         net.start(5, 6, 7);
@@ -135,9 +135,9 @@ class StolenKeyTest {
         ManualHost host = new ManualHost();
         UrgentOrders urgent = new UrgentOrders(market.keys.self(2, host), ledger());
         Draft honest = market.draft(HEIGHT, cancellation()).signedBy(market.keys.exchange());
-        urgent.offer(honest.signedBy(stolen).order());
-        urgent.offer(honest.order());
-        urgent.offer(market.signed(HEIGHT, new Instruction.RevokeKey("stolen"), stolen));
+        urgent.offer(market.keys.verified(honest.signedBy(stolen).order()));
+        urgent.offer(market.keys.verified(honest.order()));
+        urgent.offer(market.keys.verified(market.signed(HEIGHT, new Instruction.RevokeKey("stolen"), stolen)));
 
         assertThat(urgent.covers(honest.order())).isTrue();
         assertThat(urgent.precede(new Body(List.of(market.close("day", 0))))).isTrue();
@@ -149,7 +149,8 @@ class StolenKeyTest {
         Draft honest = market.draft(HEIGHT, cancellation()).signedBy(market.keys.exchange());
         IntStream.range(2, 9)
                 .mapToObj(seed -> SigningKey.generate(new Random(seed)))
-                .forEach(stranger -> urgent.offer(honest.signedBy(stranger).order()));
+                .forEach(stranger -> urgent.offer(
+                        market.keys.verified(honest.signedBy(stranger).order())));
 
         assertThat(urgent.all()).hasSize(1);
     }
@@ -185,14 +186,14 @@ class StolenKeyTest {
 
     private List<Outcome> reply(Order order) {
         List<OrderReply> replies = new ArrayList<>();
-        net.log(2).order(order, replies::add);
+        net.log(2).order(market.keys.verified(order), replies::add);
         net.msUntil(() -> !replies.isEmpty());
         return replies.stream().map(OrderReply::outcome).toList();
     }
 
     private List<Boolean> hold(Order order, int... holders) {
         List<Boolean> said = new ArrayList<>();
-        IntStream.of(holders).forEach(holder -> net.log(holder).hold(order, said::add));
+        IntStream.of(holders).forEach(holder -> net.log(holder).hold(market.keys.verified(order), said::add));
         net.msUntil(() -> said.size() == holders.length);
         return said;
     }

@@ -69,6 +69,6 @@ class SuccessorVotesTest {
 
     private void give(Instruction instruction) {
         Order order = market.order(instruction);
-        net.logs().forEach(log -> log.order(order, _ -> {}));
+        net.logs().forEach(log -> log.order(market.keys.verified(order), _ -> {}));
     }
 }

@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import gavel.core.log.Verified;
+import gavel.node.port.FairQueue;
 import gavel.protocol.Listing;
 import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
@@ -17,29 +19,33 @@ final class ExchangeRoutes {
 
     private final Backend backend;
     private final AuctionRoutes auctions;
+    private final FairQueue checking;
     private final Bodies urgent =
             new Bodies(URGENT_BYTES, "an urgent order has at most " + URGENT_BYTES + " bytes", 16 * URGENT_BYTES);
 
     ExchangeRoutes(Backend backend, AuctionRoutes auctions) {
         this.auctions = auctions;
         this.backend = backend;
+        this.checking = backend.beforeBids("api-urgent-");
     }
 
     /** A process that still recovers takes one too, since it may be the one that brings the quorum back. */
     void hold(Request request) {
-        urgent.read(request, body -> {
-            Order order = Optional.of(body)
-                    .filter(bytes ->
-                            Order.isSigned(backend.cluster(), backend.ledger().exchangeKeys(), bytes))
-                    .map(OrderRoute::decodeCurrent)
-                    .filter(signed -> signed.instruction().isUrgent())
-                    .orElseThrow(() -> new Problem(
-                            Problem.Kind.MALFORMED, "it is not an urgent order signed by this cluster's exchange"));
-            request.on(
-                    backend.orders(),
-                    () -> Backend.change(() ->
-                            backend.validator().log().hold(order, holds -> request.reply(new Replies.Holding(holds)))));
-        });
+        urgent.read(
+                request,
+                body -> request.on(checking, () -> {
+                    Verified<Order> order = OrderRoute.verify(
+                                    backend, backend.ledger().exchangeKeys(), body)
+                            .filter(signed -> signed.command().instruction().isUrgent())
+                            .orElseThrow(() -> new Problem(
+                                    Problem.Kind.MALFORMED,
+                                    "it is not an urgent order signed by this cluster's exchange"));
+                    request.on(
+                            backend.orders(),
+                            () -> Backend.change(() -> backend.validator()
+                                    .log()
+                                    .hold(order, holds -> request.reply(new Replies.Holding(holds)))));
+                }));
     }
 
     /** Also while it recovers, as it does until there is a quorum. It needs a pass, since an outcome can name an account. */

@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.core.log.Verified;
 import gavel.node.port.FairQueue;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Overload;
@@ -44,8 +45,8 @@ final class OrderRoute {
 
     private void check(Request request, byte[] body) {
         ExchangeKeys keys = backend.ledger().exchangeKeys();
-        if (Order.isSigned(backend.cluster(), keys, body)) {
-            Order order = decodeCurrent(body);
+        Verified<Order> order = verify(backend, keys, body).orElse(null);
+        if (order != null) {
             request.on(backend.orders(), () -> {
                 backend.requireRecovered();
                 Backend.change(() -> backend.validator().log().order(order, reply -> answer(request, reply)));
@@ -76,8 +77,15 @@ final class OrderRoute {
         request.reply(reply);
     }
 
+    /** It is empty unless every signature holds, and one is of a key that the exchange has or once had. */
+    static Optional<Verified<Order>> verify(Backend backend, ExchangeKeys keys, byte[] body) {
+        return Order.isWorthDecoding(backend.cluster(), keys, body)
+                ? Verified.check(backend.cluster(), decodeCurrent(body))
+                : Optional.empty();
+    }
+
     /** A retired order gets a problem and no refusal, since the program that sent it could not decode that one. */
-    static Order decodeCurrent(byte[] body) {
+    private static Order decodeCurrent(byte[] body) {
         Order order = decode(body);
         if (order.isRetired()) {
             throw new Problem(Problem.Kind.MALFORMED, Refusal.RETIRED.explanation());

@@ -1410,6 +1410,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.TwoSignatures"}
         - {$ref: "#/components/schemas/Instruction.Place"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
+        - {$ref: "#/components/schemas/Instruction.DropV1"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
         - {$ref: "#/components/schemas/Instruction.RecallV1"}
@@ -1440,6 +1441,7 @@ components:
           two_signatures: "#/components/schemas/Instruction.TwoSignatures"
           place: "#/components/schemas/Instruction.Place"
           drop: "#/components/schemas/Instruction.Drop"
+          drop_v1: "#/components/schemas/Instruction.DropV1"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
           recall_v1: "#/components/schemas/Instruction.RecallV1"
@@ -1499,9 +1501,19 @@ components:
         charged: {type: array, items: {$ref: "#/components/schemas/RowsStored"}}
     Instruction.Drop:
       type: object
-      required: [type, topic]
+      required: [type, kind, name]
       properties:
         type: {type: string, enum: [drop]}
+        kind: {$ref: "#/components/schemas/Instruction.Drop.Kind"}
+        name: {type: string}
+    Instruction.Drop.Kind:
+      type: string
+      enum: [listings, keys, cancellations]
+    Instruction.DropV1:
+      type: object
+      required: [type, topic]
+      properties:
+        type: {type: string, enum: [drop_v1]}
         topic: {$ref: "#/components/schemas/Digest"}
     Instruction.Enrol:
       type: object
@@ -1777,6 +1789,13 @@ components:
         type: {type: string, enum: [after]}
         height: {type: integer, format: int64}
         instruction: {$ref: "#/components/schemas/Instruction"}
+    Order.AtLeast:
+      type: object
+      required: [type, height, instruction]
+      properties:
+        type: {type: string, enum: [at_least]}
+        height: {type: integer, format: int64}
+        instruction: {$ref: "#/components/schemas/Instruction"}
     Order.Content:
       oneOf:
         - {$ref: "#/components/schemas/Instruction.Enrol"}
@@ -1800,6 +1819,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.TwoSignatures"}
         - {$ref: "#/components/schemas/Instruction.Place"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
+        - {$ref: "#/components/schemas/Instruction.DropV1"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
         - {$ref: "#/components/schemas/Instruction.RecallV1"}
@@ -1807,6 +1827,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
         - {$ref: "#/components/schemas/Order.After"}
+        - {$ref: "#/components/schemas/Order.AtLeast"}
       discriminator:
         propertyName: type
         mapping:
@@ -1831,6 +1852,7 @@ components:
           two_signatures: "#/components/schemas/Instruction.TwoSignatures"
           place: "#/components/schemas/Instruction.Place"
           drop: "#/components/schemas/Instruction.Drop"
+          drop_v1: "#/components/schemas/Instruction.DropV1"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
           recall_v1: "#/components/schemas/Instruction.RecallV1"
@@ -1838,6 +1860,7 @@ components:
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
           after: "#/components/schemas/Order.After"
+          at_least: "#/components/schemas/Order.AtLeast"
     Order.Signers:
       type: object
       required: [content, last, others]

@@ -83,7 +83,9 @@ class LyingQuorumTest extends OnExportedDays {
                                                 terms.reserves().reversed())),
                                 signature)
                         : command);
-        assertThat(audit().findings()).extracting(Finding::kind).containsExactly(Kind.LOG);
+        assertThat(audit().findings())
+                .singleElement()
+                .matches(found -> found.kind() == Kind.LOG && found.detail().contains("a forged order, ListAuction"));
     }
 
     @Test

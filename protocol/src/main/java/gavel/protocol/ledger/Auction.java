@@ -213,7 +213,7 @@ public final class Auction {
         return number;
     }
 
-    boolean hasCuts() {
+    public boolean hasCuts() {
         return !cuts.isEmpty();
     }
 

@@ -1,6 +1,7 @@
 package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.Names;
 import gavel.protocol.Roster;
 import java.util.Collection;
@@ -8,13 +9,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
  * Who may sign what for the exchange. It is immutable. Each right counts only for orders that were signed at or after the height
  * that gave it, so an order that lacks a right can never gain it, and nobody can keep one back until it would pass.
  *
- * @param twoSignatures whether a payout or a trader's new key needs two keys
+ * @param twoSignatures whether the orders that {@linkplain Instruction#needsTwoKeys can need two keys} do
  * @param grants revoked ones too, oldest first
  * @param formerRoots the keys of earlier roots
  */
@@ -99,27 +101,49 @@ public record ExchangeKeys(
         return inRoot(signers) >= root.threshold();
     }
 
-    /** Why these keys may not give the order. A further signature never makes it worse. */
-    public Optional<Refusal> objection(List<VerifyingKey> signers, Order order) {
-        Optional<Refusal> atAnyHeight = objection(signers, order.instruction(), Long.MAX_VALUE);
-        return atAnyHeight.or(
-                () -> objection(signers, order.instruction(), order.height()).map(_ -> Refusal.KEYS_CHANGED));
+    /** Those of these keys whose signatures count for the instruction. */
+    public Set<VerifyingKey> able(List<VerifyingKey> signers, Instruction instruction) {
+        return Set.copyOf(able(signers, instruction, _ -> true));
     }
 
-    private Optional<Refusal> objection(List<VerifyingKey> signers, Instruction instruction, long height) {
-        List<Grant> granted = signers.stream()
+    private List<VerifyingKey> able(List<VerifyingKey> signers, Instruction instruction, LongPredicate follows) {
+        Stream<VerifyingKey> granted = signers.stream()
                 .flatMap(key -> standing(key).stream())
-                .filter(grant -> grant.grantedAt() <= height)
-                .toList();
-        long able = (isRoot(signers) && rootAt <= height ? inRoot(signers) : 0)
-                + granted.stream()
-                        .filter(grant -> grant.hasAny(instruction.givenBy())
-                                || instruction.equals(new Instruction.RevokeKey(grant.name())))
-                        .count();
+                .filter(grant -> grant.hasAny(instruction.givenBy())
+                        || instruction.equals(new Instruction.RevokeKey(grant.name())))
+                .filter(grant -> follows.test(grant.grantedAt()))
+                .map(Grant::key);
+        Stream<VerifyingKey> ofRoot = isRoot(signers) && follows.test(rootAt)
+                ? root.keys().stream().filter(signers::contains)
+                : Stream.empty();
+        return Stream.concat(ofRoot, granted).toList();
+    }
+
+    /**
+     * Why these keys may not give the order. A further signature never makes it worse.
+     *
+     * @param follows whether it was signed after the block at a height
+     */
+    Optional<Refusal> objection(List<VerifyingKey> signers, Order order, Edition rules, LongPredicate follows) {
+        Instruction instruction = order.instruction();
+        return objection(signers, instruction, rules, _ -> true)
+                .or(() -> objection(signers, instruction, rules, follows).map(_ -> Refusal.KEYS_CHANGED));
+    }
+
+    /** The same for a draft under today's rules. */
+    public Optional<Refusal> objection(List<VerifyingKey> signers, Order order) {
+        return objection(signers, order, Edition.NEWEST, block -> block <= order.height());
+    }
+
+    private Optional<Refusal> objection(
+            List<VerifyingKey> signers, Instruction instruction, Edition rules, LongPredicate follows) {
+        // A successor's root can be a key that was granted too.
+        List<VerifyingKey> counted = able(signers, instruction, follows);
+        int able = (rules.has(Edition.V7) ? Set.copyOf(counted) : counted).size();
         if (able == 0) {
             return Optional.of(inRoot(signers) > 0 ? Refusal.TOO_FEW_OF_THE_ROOT : Refusal.NOT_PERMITTED);
         }
-        if (instruction.movesFundsOut() && ((twoSignatures && able < 2) || height < twoSignaturesAt)) {
+        if (instruction.needsTwoKeys(rules) && ((twoSignatures && able < 2) || !follows.test(twoSignaturesAt))) {
             return Optional.of(Refusal.SECOND_SIGNATURE);
         }
         // A mistyped or lost key in the root could strand every balance.

@@ -4,6 +4,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
@@ -59,7 +60,8 @@ public sealed interface Instruction extends Order.Content {
             case TwoSignatures _ -> TOPIC.hash("two signatures");
             case Allow _ -> TOPIC.hash("allowances");
             case Place _ -> TOPIC.hash("placement");
-            case Drop drop -> drop.topic();
+            case Drop drop -> drop.dropped();
+            case DropV1 drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
             case Recall _, RecallV1 _ -> TOPIC.hash("recall");
             case Inherit inherit -> TOPIC.hash("inheritance", inherit.page());
@@ -73,18 +75,20 @@ public sealed interface Instruction extends Order.Content {
             case ListAuction _, Cancel _, OnOpenLots _, Curtail _, Recall _ -> Set.of(Role.MARKET);
             case Enrol _, Allow _, Suspend _, Revoke _, ChangeKey _ -> Set.of(Role.ACCOUNTS);
             case Credit _, PayOut _ -> Set.of(Role.MONEY);
-            case Drop _ -> Set.of(Role.MARKET, Role.ACCOUNTS);
+            case Drop drop -> Set.of(drop.kind() == Drop.Kind.KEYS ? Role.ACCOUNTS : Role.MARKET);
+            case DropV1 _ -> Set.of(Role.MARKET, Role.ACCOUNTS);
             case OnKeys _, Place _, HandOver _, Inherit _ -> Set.of();
             case ListAuctionV1 _, SuspendV1 _, PayOutV1 _, RecallV1 _, HandOverV1 _, InheritV1 _ -> Set.of();
         };
     }
 
-    /** Whether it pays an account's money out, or lets another key spend it. The root can ask for two signatures on those. */
-    default boolean movesFundsOut() {
+    /** Whether it gives an account money, pays that out, or lets another key spend it. The root can ask for two signatures on those. */
+    default boolean needsTwoKeys(Edition rules) {
         return this instanceof PayOut
                 || this instanceof PayOutV1
                 || this instanceof ChangeKey
-                || this instanceof Revoke;
+                || this instanceof Revoke
+                || (rules.has(Edition.V7) && (this instanceof Credit || this instanceof Curtail));
     }
 
     /** Whether it races an auction's cuts or a thief's orders, so that validators hold it and put it first. */
@@ -98,7 +102,10 @@ public sealed interface Instruction extends Order.Content {
 
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
     default boolean isRetired() {
-        return this instanceof ListAuctionV1 || this instanceof SuspendV1 || this instanceof RecallV1;
+        return this instanceof ListAuctionV1
+                || this instanceof SuspendV1
+                || this instanceof RecallV1
+                || this instanceof DropV1;
     }
 
     /**
@@ -360,7 +367,7 @@ public sealed interface Instruction extends Order.Content {
     @Tag(25)
     record SetRoot(ExchangeKeys.Root root) implements OnKeys {}
 
-    /** Says whether each order that {@link #movesFundsOut} needs two keys. */
+    /** Says whether an order that {@link #needsTwoKeys} gets no further with one. */
     @Tag(26)
     record TwoSignatures(boolean needed) implements OnKeys {}
 
@@ -368,21 +375,51 @@ public sealed interface Instruction extends Order.Content {
     @Tag(27)
     record Place(Placement placement) implements Instruction {}
 
-    /** Changes nothing, but overtakes the orders on a topic that were signed before it and still wait somewhere. */
-    @Tag(14)
-    record Drop(Digest topic) implements Instruction {
+    /**
+     * Changes nothing, but overtakes the orders on a topic that were signed before it and still wait somewhere. It needs their role.
+     *
+     * @param name an auction's, an account's, or for cancellations the auction's id
+     */
+    @Tag(32)
+    record Drop(Kind kind, String name) implements Instruction {
+        public enum Kind {
+            LISTINGS,
+            KEYS,
+            CANCELLATIONS
+        }
+
+        public Drop {
+            name = switch (kind) {
+                case LISTINGS -> Names.check("auction", name);
+                case KEYS -> Names.check("account", name);
+                case CANCELLATIONS -> Digest.fromHex(name).toString();
+            };
+        }
+
         public static Drop listings(String name) {
-            return new Drop(TOPIC.hash("listing", name));
+            return new Drop(Kind.LISTINGS, name);
         }
 
         public static Drop keys(String account) {
-            return new Drop(TOPIC.hash("key", account));
+            return new Drop(Kind.KEYS, account);
         }
 
         public static Drop cancellations(Digest auction) {
-            return new Drop(TOPIC.hash("cancellation", auction));
+            return new Drop(Kind.CANCELLATIONS, auction.toString());
+        }
+
+        private Digest dropped() {
+            return switch (kind) {
+                case LISTINGS -> TOPIC.hash("listing", name);
+                case KEYS -> TOPIC.hash("key", name);
+                case CANCELLATIONS -> TOPIC.hash("cancellation", Digest.fromHex(name));
+            };
         }
     }
+
+    /** A {@link Drop} as logs up to 6.0.0 have it. Its topic shows no role. */
+    @Tag(14)
+    record DropV1(Digest topic) implements Instruction {}
 
     /** Ends this cluster's log for good, and names the one cluster that may take over its accounts, whose roster names this one. */
     @Tag(11)

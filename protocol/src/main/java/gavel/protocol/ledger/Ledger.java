@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,12 +117,19 @@ public final class Ledger {
 
     /** Why its keys may not give this order. Such a one is never logged, so that a key with no rights cannot fill the log. */
     public Optional<Refusal> objection(Order order) {
-        return exchangeKeys.objection(order.keys(cluster), order);
+        return objection(order.keys(cluster), order);
+    }
+
+    /** The same if only these had signed it. */
+    public Optional<Refusal> objection(List<VerifyingKey> signers, Order order) {
+        return exchangeKeys.objection(signers, order, rules(), block -> orders.follows(order, block));
     }
 
     /** Whether the ledger may have forgotten it. A thief can bring that about, so it does not stop the revocation of a key. */
     public boolean isTooOld(Order order) {
-        return orders.tooOld(order) && !exchangeKeys.wouldRevoke(order.instruction());
+        return orders.tooOld(order)
+                && !exchangeKeys.wouldRevoke(order.instruction())
+                && !(rules().has(Edition.V7) && order.height() <= height && orders.followsAllForgotten(order));
     }
 
     /** In the order listed. */
@@ -197,15 +205,15 @@ public final class Ledger {
         return auctions.hasCutOne(closeNs -> closeNs > timeNs);
     }
 
-    /** Whether the order's date lets it void entries in an auction that closed before this time. */
-    public boolean reachesBack(Order order, long timeNs) {
+    /** Whether the order's date lets it void entries in an auction with such a close. */
+    public boolean reaches(Order order, LongPredicate closeNs) {
         Stream<Auction> concerned = switch (order.instruction()) {
             case Instruction.OnOpenLots lots -> auction(lots.auction()).stream();
             case Instruction.Cancel _, Instruction.RevokeKey _ -> Stream.empty();
             case Instruction other -> auctions.unsettled().stream().filter(_ -> other.isUrgent());
         };
         return concerned.anyMatch(
-                auction -> auction.listing().closeNs() < timeNs && auctions.isInTime(auction, order.issuedNs()));
+                auction -> closeNs.test(auction.listing().closeNs()) && auctions.isInTime(auction, order.issuedNs()));
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */

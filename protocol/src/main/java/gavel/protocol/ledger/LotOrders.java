@@ -37,7 +37,7 @@ record LotOrders(Ledger ledger, Cluster cluster, Auctions auctions) {
         return Ruling.applied(() -> auction.withdraw(lots));
     }
 
-    /** One that is in time is never a repeat, since it must also undo an earlier one that is logged after it. */
+    /** The latest for a lot is no repeat even with the same figure, since it must also undo an earlier one that is logged after it. */
     Ruling amend(Digest id, List<Capacity.Level> lots, Order order) {
         Ended over = auctions.ended(id).orElse(null);
         if (over != null) {
@@ -50,9 +50,12 @@ record LotOrders(Ledger ledger, Cluster cluster, Auctions auctions) {
         RefusedException.unless(lots.getLast().lot() < listed.size(), Refusal.UNKNOWN_LOT, name);
         RefusedException.unless(
                 lots.stream().allMatch(it -> listed.get(it.lot()).isDivisible()), Refusal.SOLD_WHOLE, name);
-        if (!auctions.isInTime(auction, order.issuedNs())) {
+        boolean isLate = !auctions.isInTime(auction, order.issuedNs());
+        if (isLate || (ledger.rules().has(Edition.V7) && auction.amendments().outlast(lots, order))) {
             RefusedException.unless(
-                    lots.stream().allMatch(it -> auction.offeredMw(it.lot()) == it.mw()), Refusal.PAST_CLOSE, name);
+                    lots.stream().allMatch(it -> auction.offeredMw(it.lot()) == it.mw()),
+                    isLate ? Refusal.PAST_CLOSE : Refusal.TOO_OLD,
+                    name);
             return Ruling.REPEATED;
         }
         requireRoom(
@@ -60,9 +63,8 @@ record LotOrders(Ledger ledger, Cluster cluster, Auctions auctions) {
                         .filter(it -> auction.capacity().amendedMw(it.lot()).isEmpty())
                         .count(),
                 name);
-        // An effect runs at the height of its own block, which its signer cannot have seen.
-        return Ruling.applied(() -> auction.amend(
-                auction.amendments().with(lots, Math.min(order.height(), ledger.height() - 1), order.issuedNs())));
+        // An effect runs at the height of its own block.
+        return Ruling.applied(() -> auction.amend(auction.amendments().with(lots, order, ledger.height())));
     }
 
     /** The ledger has no rows, so it only bounds the refunds. Audits and traders work them out. */

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * get the first outcome, a refusal too. To try again after a refusal, sign anew.
  *
  * <p>An order is <i>overtaken</i>, and changes nothing, if another on its {@link Instruction#topic} was decided after it
- * was signed. So the outcome of a repeat ends every earlier attempt, wherever that still waits. The one exception
- * is a revocation that has {@linkplain Outcome.Crossed crossed} another.
+ * was signed, as its {@link Content} tells. So the outcome of a repeat ends every earlier attempt, wherever that still waits.
+ * The one exception is a revocation that has {@linkplain Outcome.Crossed crossed} another.
  *
  * @param issuedNs the exchange's clock, which tells apart two orders with the same instruction
  * @param signers empty if the key in the roster has signed it alone
@@ -34,7 +34,7 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
     private static final Domain DRAFTED = new Domain("subject-draft");
 
     /** A bare instruction is only in the logs of releases up to 3.0.0. There, dates say which order was signed later. */
-    public sealed interface Content permits Instruction, After {}
+    public sealed interface Content permits Instruction, After, AtLeast {}
 
     /**
      * An instruction that needs no clock to say when it was signed.
@@ -43,6 +43,24 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
      */
     @Tag(13)
     public record After(long height, Instruction instruction) implements Content {}
+
+    /**
+     * An urgent instruction, which is signed even if no quorum can tell the log's height. It follows the orders in the blocks up to
+     * this height, and of the later ones those that have no later date. So a height that is too low costs it nothing.
+     *
+     * @param height the log had at least so many blocks by then
+     */
+    @Tag(31)
+    public record AtLeast(long height, Instruction instruction) implements Content {
+        /** How far apart two dates that were taken from the validators' clocks at one moment can be. */
+        static final long DATES_DIFFER_NS = 2_000_000_000L;
+
+        public AtLeast {
+            if (!instruction.isUrgent()) {
+                throw new IllegalArgumentException("an order that is not urgent needs the log's exact height");
+            }
+        }
+    }
 
     /**
      * Who has signed an order's {@link Draft}.
@@ -94,17 +112,37 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
         return switch (content) {
             case Instruction bare -> bare;
             case After after -> after.instruction();
+            case AtLeast urgent -> urgent.instruction();
         };
     }
 
-    /** How many blocks the log had when it was signed, or 0 if it does not say. */
+    /** How many blocks it says that the log had when it was signed. */
     public long height() {
-        return content instanceof After after ? after.height() : 0;
+        return switch (content) {
+            case Instruction _ -> 0;
+            case After after -> after.height();
+            case AtLeast urgent -> urgent.height();
+        };
+    }
+
+    /** Whether the log may have been longer than its {@link #height}. */
+    public boolean ranksByDate() {
+        return content instanceof AtLeast;
     }
 
     /** Whether it was signed before the decision of an order that has this date and is in the block at this height. */
     boolean precedes(long otherIssuedNs, long otherHeight) {
-        return content instanceof After after ? after.height() < otherHeight : issuedNs < otherIssuedNs;
+        return switch (content) {
+            case Instruction _ -> issuedNs < otherIssuedNs;
+            case After after -> after.height() < otherHeight;
+            case AtLeast urgent -> urgent.height() < otherHeight && issuedNs < otherIssuedNs;
+        };
+    }
+
+    /** The same, or the dates are too close to tell. */
+    boolean mayPrecede(long otherIssuedNs, long otherHeight) {
+        return precedes(otherIssuedNs, otherHeight)
+                || (ranksByDate() && precedes(otherIssuedNs + AtLeast.DATES_DIFFER_NS, otherHeight));
     }
 
     /** Whether these bytes of an order name their signers. */
@@ -112,8 +150,11 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
         return encoded.length > Long.BYTES && encoded[Long.BYTES] == Added.MARK;
     }
 
-    /** Whether a key that the exchange has, or once had, signed these bytes of an order. It decodes none of the content. */
-    public static boolean isSigned(Cluster cluster, ExchangeKeys keys, byte[] encoded) {
+    /**
+     * Whether a key that the exchange has, or once had, signed these bytes of an order. It decodes none of the content, and
+     * proves nothing of the other signatures: only {@link #verify} does.
+     */
+    public static boolean isWorthDecoding(Cluster cluster, ExchangeKeys keys, byte[] encoded) {
         int end = encoded.length - Signature.SIZE;
         if (end < Long.BYTES) {
             return false;
@@ -155,7 +196,7 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
 
     @Override
     public boolean isRetired() {
-        return !(content instanceof After after) || after.instruction().isRetired();
+        return content instanceof Instruction || instruction().isRetired();
     }
 
     /** Whether its keys may give it is for {@link Ledger#wants} to say. */

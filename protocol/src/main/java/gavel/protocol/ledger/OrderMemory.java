@@ -22,6 +22,10 @@ import java.util.function.Supplier;
  */
 public final class OrderMemory {
     static final int MAX_ORDERS = 4096;
+
+    /** From {@link Edition#V7} on, so many of the last blocks' orders are kept whatever their dates, which any key can choose. */
+    private static final int KEPT_BLOCKS = MAX_ORDERS / 2;
+
     static final int MAX_REFERENCES = 65_536;
     private static final Domain CONTENT = new Domain("reference");
 
@@ -72,6 +76,21 @@ public final class OrderMemory {
         return order.issuedNs() <= forgottenNs;
     }
 
+    /** Whether its height shows that it is none of those forgotten. */
+    boolean followsAllForgotten(Order order) {
+        return forgottenHeight > 0 && order.height() >= forgottenHeight;
+    }
+
+    /** Whether it was signed after the order in the block at this height was decided. */
+    boolean follows(Order order, long block) {
+        return block <= order.height()
+                || (order.ranksByDate()
+                        && !tooOld(order)
+                        && byAge.stream()
+                                .noneMatch(
+                                        other -> other.height() == block && order.precedes(other.issuedNs(), block)));
+    }
+
     /**
      * Whether an order on the same topic has been decided, or may have been, since this one was signed. {@link Amendments} that take
      * effect are ordered among themselves, so the same figures may be given twice in one outage with others between.
@@ -83,11 +102,14 @@ public final class OrderMemory {
                         .anyMatch(other -> !(amends && other.outcome() instanceof Outcome.Applied));
     }
 
-    /** Whether only bars that took effect have overtaken it. A repeat is none, and so ends every earlier attempt. */
+    /** Whether only bars that took effect may have overtaken it. A repeat is none, and so ends every earlier attempt. */
     boolean isOvertakenOnlyByBars(Order order) {
-        return isOvertaken(order)
+        List<Decided> since = decidedOn(order.instruction().topic()).stream()
+                .filter(other -> order.mayPrecede(other.issuedNs(), other.height()))
+                .toList();
+        return !since.isEmpty()
                 && !order.precedes(forgottenNs, forgottenHeight)
-                && decidedSince(order).stream()
+                && since.stream()
                         .allMatch(other -> other.outcome() instanceof Outcome.Barred barred && !barred.repeated());
     }
 
@@ -118,7 +140,12 @@ public final class OrderMemory {
         byOrder.put(decided.order(), decided);
         byAge.add(decided);
         if (byAge.size() > MAX_ORDERS) {
-            Decided oldest = byAge.removeFirst();
+            long keptFrom = rules.get().has(Edition.V7) ? decided.height() - KEPT_BLOCKS : Long.MAX_VALUE;
+            Decided oldest = byAge.stream()
+                    .filter(known -> known.height() < keptFrom)
+                    .findFirst()
+                    .orElseThrow();
+            byAge.remove(oldest);
             byOrder.remove(oldest.order());
             forgottenNs = Math.max(forgottenNs, oldest.issuedNs());
             if (topics.remove(oldest.order()) != null) {

@@ -7,6 +7,7 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -100,13 +101,13 @@ final class OrderRules {
                                         .findFirst(),
                                 auctions.count(),
                                 ledger);
-            case Instruction.Drop _ -> Ruling.applied(() -> {});
+            case Instruction.Drop _, Instruction.DropV1 _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
                 RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
                 yield handOver(next, key);
             }
             case Instruction.HandOverV1(var next, ThresholdKey key) -> handOver(next.roster(), key);
-            case Instruction.Recall(var names) -> succession.recall(names);
+            case Instruction.Recall(var names) -> recall(order, names);
             case Instruction.RecallV1 old -> succession.recallV1(old.auctions());
             case Instruction.Inherit page -> inherit(page, draft);
             case Instruction.InheritV1 page -> inherit(page.current(), draft);
@@ -114,13 +115,26 @@ final class OrderRules {
     }
 
     /**
-     * Revocations that wait out one outage have the same height, so nothing sure says which was given last. But holders of one vote
-     * for none with a later date. If such a one is logged first, too few held this for the exchange to have been promised anything.
+     * Nothing sure says which of two revocations was given last if they have the same height and nearly the same date, or before V7 any dates.
+     * But holders of one vote for none with a later date. If such a one is logged first, too few held this for the exchange to have been promised anything.
      */
     private boolean crosses(Order order, String account, VerifyingKey key) {
-        return orders.isOvertakenOnlyByBars(order)
+        return (order.ranksByDate() || !ledger.rules().has(Edition.V7))
+                && orders.isOvertakenOnlyByBars(order)
                 && !(ledger.rules().has(Edition.V5) && orders.isOvertakenByALaterDate(order))
                 && !accounts.named(account).orElseThrow().key().equals(key);
+    }
+
+    /** A recalled name can never be listed, so only the root adds to a ledger that knows them all. */
+    private Ruling recall(Order order, List<String> names) {
+        RefusedException.unless(
+                !ledger.rules().has(Edition.V7)
+                        || !succession.knowsNames()
+                        || names.stream().allMatch(succession::hasName)
+                        || ledger.exchangeKeys().isRoot(order.keys(cluster)),
+                Refusal.NOT_PERMITTED,
+                "");
+        return succession.recall(names);
     }
 
     private Ruling changeKeys(Instruction.OnKeys order) {

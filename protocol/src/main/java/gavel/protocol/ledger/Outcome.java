@@ -67,7 +67,7 @@ public sealed interface Outcome {
     }
 
     /**
-     * Two revocations named different keys, and each was signed before the other was logged. Either may have been given
+     * Two revocations named different keys, and nothing says which was given last. Either may have been given
      * because the other's key is unsafe, so the account now has {@linkplain NoKey no key} until a further revocation.
      */
     @Tag(7)

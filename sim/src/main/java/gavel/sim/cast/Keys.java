@@ -1,5 +1,6 @@
 package gavel.sim.cast;
 
+import gavel.core.log.Verified;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.dkg.Outcome.Done;
 import gavel.crypto.group.Scalar;
@@ -9,6 +10,7 @@ import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Roster;
+import gavel.protocol.ledger.Order;
 import gavel.sim.world.Dice;
 import gavel.wire.Digest;
 import java.util.Collections;
@@ -33,6 +35,10 @@ public record Keys(Cluster cluster, SigningKey exchange, List<SigningKey> identi
     /** A cluster that starts with these rules. */
     public static Keys of(Size size, Edition rules) {
         return BY_KIND.computeIfAbsent(new Kind(size, rules), _ -> holdCeremony(size, rules));
+    }
+
+    public Verified<Order> verified(Order order) {
+        return Verified.check(cluster, order).orElseThrow();
     }
 
     public SigningKey identity(int validator) {

@@ -1,25 +1,29 @@
 package gavel.sim.check;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The exchange's keys, kept the naive way from the orders that the log applied. It shares no code with the ledger. */
 public final class KeyBook {
     private record Granted(String name, List<Role> roles, long height) {}
 
     private final Map<VerifyingKey, Granted> working = new HashMap<>();
+    private final Supplier<Edition> rules;
     private Set<VerifyingKey> root;
     private int threshold = 1;
     private long rootHeight;
     private boolean twoSignatures;
     private long twoSignaturesHeight;
 
-    KeyBook(VerifyingKey first) {
+    KeyBook(VerifyingKey first, Supplier<Edition> rules) {
+        this.rules = rules;
         root = Set.of(first);
     }
 
@@ -33,12 +37,17 @@ public final class KeyBook {
                 .filter(granted -> granted.height() <= height && mayGive(granted, instruction))
                 .count();
         return switch (instruction) {
-            case Instruction.PayOut _, Instruction.ChangeKey _, Instruction.Revoke _ ->
-                able >= (twoSignatures ? 2 : 1) && height >= twoSignaturesHeight;
+            case Instruction.PayOut _, Instruction.ChangeKey _, Instruction.Revoke _ -> areEnough(able, height);
+            case Instruction.Credit _, Instruction.Curtail _
+            when rules.get().has(Edition.V7) -> areEnough(able, height);
             case Instruction.SetRoot(var next) ->
                 able > 0 && next.keys().stream().allMatch(key -> root.contains(key) || signers.contains(key));
             default -> able > 0;
         };
+    }
+
+    private boolean areEnough(long able, long height) {
+        return able >= (twoSignatures ? 2 : 1) && height >= twoSignaturesHeight;
     }
 
     void apply(Instruction.OnKeys order, long height) {

@@ -72,7 +72,7 @@ final class LogWatch {
             Function<Digest, AuctionWatch> auctions) {
         this.cluster = cluster;
         this.placed = cluster;
-        this.keys = new KeyBook(cluster.roster().exchange());
+        this.keys = new KeyBook(cluster.roster().exchange(), rules::now);
         this.liars = liars;
         this.agenda = agenda;
         this.rules = rules;
