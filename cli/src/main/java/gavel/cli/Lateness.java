@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Outage;
 import gavel.client.clock.Times;
@@ -23,8 +24,8 @@ public final class Lateness {
     private Lateness() {}
 
     /** Waits however long it takes, and notes each new reason. */
-    public static AuctionInfo awaitEnd(Client client, AuctionInfo auction, Consumer<String> note) {
-        CompletableFuture<AuctionInfo> end = client.reader().end(auction.id());
+    public static AuctionInfo awaitEnd(Client client, Doubt doubt, AuctionInfo auction, Consumer<String> note) {
+        CompletableFuture<AuctionInfo> end = client.reader().despite(doubt).end(auction.id());
         List<Outage> told = List.of();
         long waitNs = Math.max(auction.closeNs() + ASK_AFTER.toNanos() - Times.nowNs(), ASK_AFTER.toNanos() / 10);
         while (!end.handle((_, _) -> true)

@@ -53,10 +53,8 @@ class OfferedTermsTest extends Market {
 
     @Test
     void aPartyNeedsTheRightCheckCharacter() throws IOException {
-        enrol("party");
+        name = "party";
         String mistyped = Papers.TRADER.replace("HYDRO", "HYDR0");
-        assertThat(refused("account eic %s --exchange %s", mistyped, Papers.EXCHANGE))
-                .contains("check character");
         Path register = file("register", "account,eic\nparty," + mistyped + "\n");
         assertThat(refused("exchange documents --eic %s --parties %s --out %s", Papers.EXCHANGE, register, folder))
                 .contains("check character");

@@ -36,9 +36,9 @@ public final class Placements {
         return named(auction.placement());
     }
 
-    /** The same for an auction that it has to look up. */
+    /** The same for an auction that it has to look up. No later order can change the answer. */
     public CompletableFuture<Cluster> of(Digest auction) {
-        return Futures.then(client.reader().auction(auction.toString()), this::of);
+        return Futures.then(client.reader().despite(new Doubt()).auction(auction.toString()), this::of);
     }
 
     /** That of the unsettled auctions and the next, as of some moment after this call. */

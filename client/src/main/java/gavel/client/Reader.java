@@ -5,6 +5,7 @@ import gavel.client.ask.Paging;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.client.read.Balances;
+import gavel.client.read.Endings;
 import gavel.client.read.EntrySearch;
 import gavel.client.read.ResultWaits;
 import gavel.client.read.Revealed;
@@ -198,17 +199,26 @@ public final class Reader {
     }
 
     private CompletableFuture<AuctionInfo> agreedAuction(String nameOrId) {
+        return Futures.then(agreed(askAbout(nameOrId), nameOrId), info -> client.listings.confirmed(info, doubt));
+    }
+
+    private Inquiry<AuctionInfo> askAbout(String nameOrId) {
         Call call = Call.get(Urls.withEdition(Urls.auction(Names.check("auction", nameOrId)) + recovering("?")));
-        Inquiry<AuctionInfo> asked = inquire(0, call, reply -> {
+        return inquire(0, call, reply -> {
             AuctionInfo info = reply.as(AuctionInfo.class);
             // Another auction would match its own listing, and may open sooner.
             return verified(
                     info, info.name().equals(nameOrId) || info.id().toString().equals(nameOrId));
         });
-        return Futures.then(
-                asked.lasting(info -> info.hasEnded() && info.id().toString().equals(nameOrId))
-                        .agreed(),
-                info -> client.listings.confirmed(info, doubt));
+    }
+
+    private CompletableFuture<AuctionInfo> agreed(Inquiry<AuctionInfo> asked, String nameOrId) {
+        return Endings.agreed(
+                client,
+                asked,
+                info -> info.hasEnded() && info.id().toString().equals(nameOrId),
+                info -> Optional.of(info.id()).filter(_ -> info.stage() == Stage.SETTLED),
+                () -> askAbout(nameOrId));
     }
 
     /** Completes once a quorum says that the listing with this id and name was cancelled. That holds against 13 liars. */
@@ -248,13 +258,11 @@ public final class Reader {
     }
 
     private CompletableFuture<AuctionInfo> agreedEnd(Digest auction) {
-        return inquire(0, Call.get(Urls.withEdition(Urls.auction(auction) + WAIT)), reply -> {
-                    AuctionInfo info = reply.as(AuctionInfo.class);
-                    return verified(info, info.hasEnded());
-                })
-                .lasting(_ -> true)
-                .patiently()
-                .agreed();
+        Inquiry<AuctionInfo> asked = inquire(0, Call.get(Urls.withEdition(Urls.auction(auction) + WAIT)), reply -> {
+            AuctionInfo info = reply.as(AuctionInfo.class);
+            return verified(info, info.hasEnded() && info.id().equals(auction));
+        });
+        return agreed(asked.patiently(), auction.toString());
     }
 
     /** Reads that overlap or follow each other share one download, since a listing can take a slow line minutes. */

@@ -183,7 +183,8 @@ final class Books {
         @Override
         protected Exit run(Client client) {
             AuctionInfo auction = which.closed(client);
-            Capacity capacity = Futures.await(client.reader().end(auction.id())).capacity();
+            Capacity capacity = Futures.await(client.reader().despite(doubt()).end(auction.id()))
+                    .capacity();
             Map<String, Charge> byAccount = new TreeMap<>();
             sales(new WholeDay(client, auction.id(), this::key), capacity)
                     .forEachOrdered(sale -> byAccount.merge(sale.account(), sale, Charge::plus));

@@ -132,7 +132,7 @@ public final class AccountCommand {
 
         @Override
         protected Exit run() {
-            Parties parties = new Parties(Parties.typed(trader), exchange);
+            Parties parties = new Parties(trader, exchange);
             AccountFolder folder = option.open();
             parties.keepIn(folder);
             print(parties, out -> out.printf("account,eic%n%s,%s%n", folder.name(), trader));

@@ -184,7 +184,9 @@ public final class AuctionCommand {
             AuctionInfo auction;
             Result result;
             try {
-                auction = wait ? Lateness.awaitEnd(client, which.awaited(client), this::note) : which.closed(client);
+                auction = wait
+                        ? Lateness.awaitEnd(client, doubt(), which.awaited(client), this::note)
+                        : which.closed(client);
                 result = Futures.await(client.reader().result(auction.id())).result();
             } catch (ClusterException e) {
                 throw Lateness.explained(client, e);

@@ -38,6 +38,13 @@ final class Curtailments {
                     .forEach(block ->
                             findings.attempt(() -> orders.add(order(block))).ifPresent(_ -> blocks.add(block)));
         }
+        int expected = export.manifest(day.cluster()).curtailments().orElse(0);
+        if (orders.size() < expected) {
+            findings.add(Finding.of(
+                    Finding.Kind.FILE,
+                    "%s has %d of the export's %d curtailments"
+                            .formatted(Export.CURTAILMENTS.name(), orders.size(), expected)));
+        }
         orders.forEach(order ->
                 order.lots().forEach(level -> wonMw.put(lot(level.lot()).name(), new HashMap<>())));
     }

@@ -35,8 +35,10 @@ public record Export(Path folder) {
      * Written last, so a folder that has it is a whole export.
      *
      * @param edition that of the log's last block, unless it is that of 4.0.0
+     * @param curtailments how many it holds. Releases before 7.0.0 did not say
      */
-    public record Manifest(Digest cluster, Digest auction, String name, Optional<Edition> edition) {
+    public record Manifest(
+            Digest cluster, Digest auction, String name, Optional<Edition> edition, Optional<Integer> curtailments) {
         public Manifest {
             Names.check("auction", name);
         }
@@ -44,7 +46,7 @@ public record Export(Path folder) {
 
     /** A release that cannot decode the log would call the export false, so the version keeps it out. */
     private static final FileFormat<Manifest> MANIFEST =
-            new FileFormat<>("export", 1, 2, manifest -> manifest.edition().isPresent() ? 2 : 1, Manifest.class, false);
+            new FileFormat<>("export", 1, 3, _ -> 3, Manifest.class, false);
 
     private static final String MANIFEST_FILE = "export.json";
 

@@ -85,12 +85,22 @@ public final class Exporter {
     }
 
     private Export.Manifest copy(Digest auction) {
-        Ended ended = archive.ended(auction).join();
+        Ended ended = archive.endedAndCurtailed(auction).join();
         if (ended.cancelled().isPresent()) {
             throw new ClusterException(
                     true,
                     ended.name() + " was cancelled, so its bids stay sealed: "
                             + ended.cancelled().get());
+        }
+        // The log comes first, since a pass reads it only while it is fresh.
+        if (!ended.capacity().curtailedAt().isEmpty()) {
+            export.write(
+                    Export.CURTAILMENTS,
+                    each(
+                            ended.capacity().curtailedAt(),
+                            height -> archive.blocks(height, height, credential)
+                                    .join()
+                                    .getFirst()));
         }
         LogReader log = new LogReader(archive, credential);
         History history = log.extend(beforeListing(auction, ended.base(), log), ended.endedAt(), progress);
@@ -112,20 +122,12 @@ public final class Exporter {
             copyShard(day, shard);
         }
         export.write(Export.BALANCES, balances(day).stream().toList());
-        if (!ended.capacity().curtailedAt().isEmpty()) {
-            export.write(
-                    Export.CURTAILMENTS,
-                    each(
-                            ended.capacity().curtailedAt(),
-                            height -> archive.blocks(height, height, credential)
-                                    .join()
-                                    .getFirst()));
-        }
         Export.Manifest manifest = new Export.Manifest(
                 cluster.id(),
                 auction,
                 ended.name(),
-                day.stretch().ledger().rules().field());
+                day.stretch().ledger().rules().field(),
+                Optional.of(ended.capacity().curtailedAt().size()));
         export.write(manifest);
         return manifest;
     }

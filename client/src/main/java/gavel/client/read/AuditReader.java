@@ -22,6 +22,7 @@ import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -40,11 +41,23 @@ public final class AuditReader {
         this.cluster = client.cluster();
     }
 
-    /** Where in the log the auction ended, by the word of 2q - n validators. */
+    /** Where in the log the auction ended, by the word of 2q - n validators. It may lack curtailments. */
     public CompletableFuture<Ended> ended(Digest auction) {
-        return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class))
-                .lasting(_ -> true)
-                .agreed();
+        return askForEnd(auction).lasting(_ -> true).agreed();
+    }
+
+    /** The same, with every curtailment that has been confirmed. */
+    public CompletableFuture<Ended> endedAndCurtailed(Digest auction) {
+        return Endings.agreed(
+                client,
+                askForEnd(auction),
+                _ -> true,
+                ended -> Optional.of(auction).filter(_ -> ended.cancelled().isEmpty()),
+                () -> askForEnd(auction));
+    }
+
+    private Inquiry<Ended> askForEnd(Digest auction) {
+        return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class));
     }
 
     /** {@code credential} is the exchange's, here and in every other method. */

@@ -60,7 +60,7 @@ class DamagedExportTest extends OnExportedDays {
         assertThat(Json.decode(JsonNode.class, export.read("export.json"))
                         .path("version")
                         .asInt())
-                .isEqualTo(2);
+                .isEqualTo(3);
     }
 
     @Test
