@@ -1,0 +1,7 @@
+# The calendar took a trial's folders for the real auction's
+
+Found by an independent model tester of the operators' tools.
+
+An output folder was used with a trial cluster, and then with the real one. An auction of the same name was never published or audited, the trial's bill stayed in its place, and no alert was raised.
+
+`Shelf.isDone` goes by the name alone, although the mark holds the auction's id. It is open, and `CalendarOfTwoClustersTest` shows it.
