@@ -103,7 +103,9 @@ class ExchangeKeysCommandsTest extends Market {
                 folder.resolve("edited.order"), Files.readString(order).replace("800.00", "900.00"));
         assertThat(refused("exchange sign %s --key %s", edited, key("boris"))).contains("has been changed");
         ok("exchange send %s", sign(order, "boris"));
-        ok("exchange send %s", order);
+        assertThat(refused("exchange send %s", order)).contains("ordered before", "--key");
+        assertThat(ok("exchange send %s --key %s", order, key("billing")))
+                .contains("ordered before", "Paid so far: 800.00");
         assertThat(ok("exchange accounts --csv --key %s", key("billing")))
                 .contains("account,funds,charged", "hydro,9000.00,200.00,0.00,800.00");
 

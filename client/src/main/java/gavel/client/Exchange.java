@@ -239,16 +239,6 @@ public final class Exchange {
                 () -> firstToAnswer(call, read));
     }
 
-    /** Whether each validator that answers would vote for a handover to this cluster. */
-    public CompletableFuture<List<Boolean>> acceptances(Digest next) {
-        return Futures.then(
-                client.clock().dateNs(),
-                _ -> orders.askEach(
-                        client.withPass(Call.get(Urls.acceptance(next)), key),
-                        reply -> reply.as(Replies.Acceptance.class).accepted(),
-                        Orders.HOLDER_PATIENCE_S));
-    }
-
     /**
      * The validators of which some process does not say, within a few seconds, that it has logged the auction's cancellation.
      * Liars could show such a process a log in which the auction closes, and get its shares.

@@ -68,7 +68,7 @@ public final class Futures {
     }
 
     /** The result of {@code source}, or of {@code other} if it fails so. Cancelling the result cancels both. */
-    static <T> CompletableFuture<T> orElse(
+    public static <T> CompletableFuture<T> orElse(
             CompletableFuture<T> source, Predicate<Throwable> failure, Supplier<CompletableFuture<T>> other) {
         CompletableFuture<T> result = then(
                 source.handle((_, error) -> error != null && failure.test(cause(error))),

@@ -13,7 +13,9 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
+import gavel.protocol.ledger.SignedHeight;
 import gavel.protocol.log.OrderReply;
+import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.util.Collections;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
 /** What the exchange can do with no key at hand: draft an order for others to sign, and send a signed one. Thread-safe. */
 public final class Orders {
     static final int HOLDER_PATIENCE_S = 4;
+    private static final int ACCEPTANCE_PATIENCE_S = 8;
 
     private record Said(Outcome outcome, boolean proven) {}
 
@@ -45,13 +48,42 @@ public final class Orders {
                 .agreed();
     }
 
-    /** One with no signature yet. It waits for a quorum. */
+    /** One with no signature yet, and with the proof of its height. It waits for a quorum. */
     public CompletableFuture<Draft> draft(Instruction instruction) {
-        return Futures.then(
-                height(),
-                height -> Futures.map(
-                        client.clock().dateNs(),
-                        nowNs -> new Draft(cluster.id(), nowNs, new Order.After(height, instruction), List.of())));
+        return Futures.then(heightProof(), proof -> {
+            Order.After content = new Order.After(
+                    figures(proof.heights(), SignedHeight::height).reached(), instruction);
+            return Futures.map(
+                    client.clock().dateNs(),
+                    nowNs -> new Draft(cluster.id(), nowNs, content, List.of()).provedBy(proof));
+        });
+    }
+
+    /** Of the log's present height. It waits for a quorum. */
+    public CompletableFuture<Draft.HeightProof> heightProof() {
+        Inquiry<SignedHeight> asked = new Inquiry<>(client, 0, Call.get(Urls.SIGNED_HEIGHT), (validator, reply) -> {
+            SignedHeight signed = reply.as(SignedHeight.class);
+            return Reader.verified(signed, signed.validator() == validator && signed.verify(cluster));
+        });
+        return Futures.map(
+                enough(asked.patiently(), SignedHeight::height),
+                heights -> new Draft.HeightProof(cluster.roster(), cluster.key(), heights));
+    }
+
+    /** {@link #send} repeats an order's first outcome for ever, so only this says whether that still stands. It waits for a quorum. */
+    public CompletableFuture<Replies.Standing> standing(Order order) {
+        Call call = Call.get(Urls.order(order.subject()));
+        return new Inquiry<>(client, 0, call, reply -> reply.as(Replies.Standing.class))
+                .patiently()
+                .agreed();
+    }
+
+    /** Whether each validator that answers would vote for a handover to this cluster, or for this placement. */
+    public CompletableFuture<List<Boolean>> acceptances(Digest next) {
+        return askEach(
+                Call.get(Urls.acceptance(next)),
+                reply -> reply.as(Replies.Acceptance.class).accepted(),
+                ACCEPTANCE_PATIENCE_S);
     }
 
     /** Gives an {@linkplain Instruction#isUrgent urgent} order to every validator, so that they hold it even while they lack a quorum. */
@@ -133,13 +165,18 @@ public final class Orders {
                 reply -> reply.as(Replies.Height.class).height());
     }
 
-    /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
     private CompletableFuture<Long> height(Inquiry<Long> asked) {
-        Function<List<Long>, Figures<Long>> figures = heights -> Figures.of(heights.stream(), cluster.overlap());
-
         return Futures.map(
-                asked.until(heights -> figures.apply(heights).isBetweenHonestViews())
-                        .agreed(_ -> true),
-                heights -> figures.apply(heights).reached());
+                enough(asked, Function.identity()),
+                heights -> figures(heights, Function.identity()).reached());
+    }
+
+    /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
+    private <T> CompletableFuture<List<T>> enough(Inquiry<T> asked, Function<T, Long> height) {
+        return asked.until(said -> figures(said, height).isBetweenHonestViews()).agreed(_ -> true);
+    }
+
+    private <T> Figures<Long> figures(List<T> said, Function<T, Long> height) {
+        return Figures.of(said.stream().map(height), cluster.overlap());
     }
 }

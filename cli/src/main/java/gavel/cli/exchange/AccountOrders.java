@@ -3,7 +3,6 @@ package gavel.cli.exchange;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
-import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.exchange.Imports;
 import gavel.protocol.Money;
@@ -70,7 +69,7 @@ final class AccountOrders {
         }
     }
 
-    abstract static class Moving extends ExchangeAction {
+    abstract static class Moving extends UrgentAction {
         @Parameters(paramLabel = "FILE", description = "CSV or xlsx, with columns account and amount.")
         private Path file;
 
@@ -82,21 +81,24 @@ final class AccountOrders {
                         "Your name for this movement of money, such as the bank statement's. It acts once under each name.")
         String reference;
 
+        @Mixin
+        DraftOption draft;
+
         final List<Instruction.Transfer> transfers() {
             return new Imports.Transfers(rows(Imports.TRANSFERS, file)).rows();
         }
+    }
 
-        final String describe(List<Instruction.Transfer> transfers) {
-            return "%s in %s, as %s"
-                    .formatted(
-                            Words.sum(transfers.stream().map(Instruction.Transfer::amount)),
-                            Words.count(transfers.size(), "row"),
-                            reference);
-        }
+    static String describe(String reference, List<Instruction.Transfer> transfers) {
+        return "%s in %s, as %s"
+                .formatted(
+                        Words.sum(transfers.stream().map(Instruction.Transfer::amount)),
+                        Words.count(transfers.size(), "row"),
+                        reference);
+    }
 
-        static String repeated(String what) {
-            return "Nothing changed: this was ordered before (" + what + "). To do it again, give a new --reference.";
-        }
+    private static String repeated(String what) {
+        return "Nothing changed: this was ordered before (" + what + "). To do it again, give a new --reference.";
     }
 
     @Command(
@@ -105,12 +107,14 @@ final class AccountOrders {
             footer = "  gavel exchange credit credits.xlsx --reference bank-2027-03-01")
     static final class Credit extends Moving {
         @Override
-        protected Exit run(Client client) {
-            List<Instruction.Transfer> transfers = transfers();
-            String what = describe(transfers);
-            return order(
-                    client, new Instruction.Credit(reference, transfers), "Credited " + what + ".", repeated(what));
+        Exit give(Client client) {
+            return credit(draft.giving(this, client), new Instruction.Credit(reference, transfers()));
         }
+    }
+
+    static Exit credit(Giving giving, Instruction.Credit credit) {
+        String what = describe(credit.reference(), credit.transfers());
+        return giving.order(credit, "Credited " + what + ".", repeated(what));
     }
 
     @Command(
@@ -123,27 +127,38 @@ final class AccountOrders {
     static final class PayOut extends Moving {
         record Ordered(boolean changed, String message, List<PayoutReport.Line> rows) {}
 
-        @Mixin
-        private DraftOption draft;
-
         @Override
-        protected Exit run(Client client) {
-            List<Instruction.Transfer> transfers = transfers();
-            if (draft.isGiven()) {
-                return draft(client, draft, client.orders().draft(new Instruction.PayOut(reference, transfers)));
+        Exit give(Client client) {
+            return payOut(draft.giving(this, client), new Instruction.PayOut(reference, transfers()));
+        }
+    }
+
+    static Exit payOut(Giving giving, Instruction.PayOut payOut) {
+        ExchangeAction command = giving.command();
+        String what = describe(payOut.reference(), payOut.transfers());
+        return giving.order(payOut, changed -> {
+            String ordered = changed ? "Ordered payouts of " + what + "." : repeated(what);
+            Optional<PayoutReport> read = command.withKey(
+                            giving.client(), it -> it.payouts(Optional.of(payOut.reference())))
+                    .map(PayoutReport::of);
+            if (read.isEmpty()) {
+                // Only the charges of later blocks can leave a payout short.
+                if (!changed) {
+                    throw new IllegalArgumentException("this was ordered before (" + what
+                            + "). To see what it has paid, give a granted key as --key");
+                }
+                return command.report(
+                        true, ordered + " Send money only once 'gavel exchange payouts' shows it paid.", "");
             }
-            String what = describe(transfers);
-            Exchange exchange = client.exchange(key());
-            boolean changed = logged(() -> exchange.order(new Instruction.PayOut(reference, transfers)));
-            PayoutReport report = PayoutReport.of(Futures.await(exchange.payouts(Optional.of(reference))));
-            String message = (changed ? "Ordered payouts of " + what + "." : repeated(what)) + " " + report.summary();
-            print(new Ordered(changed, message, report.lines()), out -> {
+            PayoutReport report = read.get();
+            String message = ordered + " " + report.summary();
+            command.show(new PayOut.Ordered(changed, message, report.lines()), out -> {
                 if (!report.shortfalls().isEmpty()) {
                     PayoutReport.columns().text(report.shortfalls(), out);
                 }
                 out.println(message);
             });
             return report.lines().isEmpty() || !report.shortfalls().isEmpty() ? Exit.FAILED : Exit.OK;
-        }
+        });
     }
 }

@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The orders that change lots' megawatts, before the close and after the settlement. */
@@ -75,6 +76,20 @@ final class CapacityOrders {
             AuctionInfo now = Futures.await(client.reader().auction(id.toString()));
             Map<Boolean, List<Capacity.Level>> byWithdrawal =
                     levels.stream().collect(Collectors.partitioningBy(level -> now.isWithdrawn(level.lot())));
+            List<Listing.Lot> standing = listing.lots(now.capacity());
+            List<Offer> overruled = offers(
+                    listing,
+                    byWithdrawal.getOrDefault(false, List.of()).stream()
+                            .filter(level -> standing.get(level.lot()).offeredMw() != level.mw())
+                            .toList());
+            if (!overruled.isEmpty()) {
+                throw new Failure(
+                        Exit.FAILED,
+                        "a later amendment holds for %s, first %s. If the file is still meant, give the command again"
+                                .formatted(
+                                        Words.count(overruled.size(), "lot"),
+                                        Texts.quote(overruled.getFirst().lot())));
+            }
             Amended done = new Amended(
                     id,
                     offers(listing, byWithdrawal.getOrDefault(false, List.of())),
@@ -106,7 +121,7 @@ final class CapacityOrders {
             description =
                     "Cut a settled auction's lots to fewer MW, for good. Each winner keeps the same fraction, and is refunded the rest.",
             footer = "  gavel exchange curtail 2027-03-01 capacity.csv")
-    static final class Curtail extends ExchangeAction {
+    static final class Curtail extends UrgentAction {
         record Curtailed(boolean changed, Digest auction, List<Offer> lots, List<Instruction.Transfer> refunds) {}
 
         @Parameters(
@@ -118,33 +133,15 @@ final class CapacityOrders {
         @Parameters(index = "1", paramLabel = "FILE", description = FILE)
         private Path file;
 
+        @Mixin
+        private DraftOption draft;
+
         @Override
-        protected Exit run(Client client) {
+        Exit give(Client client) {
             Function<String, List<Imports.NewOffer>> rows = newOffers(client, file);
             Digest id = settled(client);
             Listing listing = Futures.await(client.reader().listing(id));
-            List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));
-            Optional<Instruction.Curtail> order = new Curtailing(client, key(), id)
-                    .to(levels)
-                    .filter(cut -> logged(() -> client.exchange(key()).order(cut)));
-            Curtailed done = new Curtailed(
-                    order.isPresent(),
-                    id,
-                    offers(listing, order.map(Instruction.Curtail::lots).orElse(List.of())),
-                    order.map(Instruction.Curtail::refunds).orElse(List.of()));
-            print(
-                    done,
-                    out -> out.println(
-                            done.changed()
-                                    ? "Curtailed %s of %s, and refunded %s to %s."
-                                            .formatted(
-                                                    Words.count(done.lots().size(), "lot"),
-                                                    listing.name(),
-                                                    Words.sum(done.refunds().stream()
-                                                            .map(Instruction.Transfer::amount)),
-                                                    Words.count(done.refunds().size(), "account"))
-                                    : "Nothing changed: the awards of these lots are within those MW already."));
-            return Exit.OK;
+            return curtail(draft.giving(this, client), id, levels(listing, rows.apply(listing.name())));
         }
 
         /** A command's words name one auction for ever, so that no repeat can hit a later one of that name. */
@@ -170,6 +167,35 @@ final class CapacityOrders {
             }
             return settled.getFirst().id();
         }
+    }
+
+    /** It works the refunds out for a draft too, since the ledger only bounds them. */
+    static Exit curtail(Giving giving, Digest id, List<Capacity.Level> levels) {
+        ExchangeAction command = giving.command();
+        Optional<Instruction.Curtail> order = new Curtailing(giving.client(), command.key(), id).to(levels);
+        Listing listing = Futures.await(giving.client().reader().listing(id));
+        Function<Optional<Instruction.Curtail>, Exit> answer = logged -> {
+            Curtail.Curtailed done = new Curtail.Curtailed(
+                    logged.isPresent(),
+                    id,
+                    offers(listing, logged.map(Instruction.Curtail::lots).orElse(List.of())),
+                    logged.map(Instruction.Curtail::refunds).orElse(List.of()));
+            command.show(
+                    done,
+                    out -> out.println(
+                            done.changed()
+                                    ? "Curtailed %s of %s, and refunded %s to %s."
+                                            .formatted(
+                                                    Words.count(done.lots().size(), "lot"),
+                                                    listing.name(),
+                                                    Words.sum(done.refunds().stream()
+                                                            .map(Instruction.Transfer::amount)),
+                                                    Words.count(done.refunds().size(), "account"))
+                                    : "Nothing changed: the awards of these lots are within those MW already."));
+            return Exit.OK;
+        };
+        return order.map(cut -> giving.order(cut, changed -> answer.apply(order.filter(_ -> changed))))
+                .orElseGet(() -> answer.apply(order));
     }
 
     private static List<Capacity.Level> levels(Listing listing, List<Imports.NewOffer> rows) {

@@ -3,25 +3,18 @@ package gavel.cli.exchange;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
-import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.KeyFile;
 import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
-import gavel.protocol.ledger.Outcome;
-import gavel.protocol.ledger.Refusal;
-import gavel.wire.Digest;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,47 +27,12 @@ final class DraftCommands {
         if (!draft.verify()) {
             throw new IllegalArgumentException(file + " has been changed since it was signed: draft the order anew");
         }
-        var _ = words(draft);
+        if (draft.proof().isPresent() && !draft.isProved()) {
+            throw new IllegalArgumentException(
+                    file + " has been changed since it was drafted, and might not lapse: draft the order anew");
+        }
+        var _ = DraftText.of(draft);
         return draft;
-    }
-
-    /** All that it orders. It throws for one that no command drafts, so that nobody signs what they cannot read. */
-    private static String words(Draft draft) {
-        return switch (draft.content() instanceof Order.After after ? after.instruction() : null) {
-            case Instruction.PayOut(String reference, var rows) ->
-                rows.stream()
-                                .map(row -> "  " + row.account() + " " + row.amount() + "\n")
-                                .collect(Collectors.joining())
-                        + "Pay out %s in %s, as %s."
-                                .formatted(
-                                        Words.sum(rows.stream().map(Instruction.Transfer::amount)),
-                                        Words.count(rows.size(), "row"),
-                                        reference);
-            case Instruction.ChangeKey(String account, VerifyingKey key) ->
-                "Give %s the key %s in later auctions.".formatted(account, key);
-            case Instruction.Revoke(String account, VerifyingKey key) ->
-                "Give %s the key %s, and void the bids of its old keys.".formatted(account, key);
-            case Instruction.GrantKey(String name, VerifyingKey key, var roles) ->
-                "Grant the key %s, as %s, with the roles: %s.".formatted(key, name, KeyOrders.roles(roles));
-            case Instruction.RevokeKey(String name) -> "Revoke the exchange's key " + name + ".";
-            case Instruction.SetRoot(var root) ->
-                root.keys().stream().map(key -> "  " + key + "\n").collect(Collectors.joining())
-                        + "Replace the root by any %d of these %d keys."
-                                .formatted(root.threshold(), root.keys().size());
-            case Instruction.TwoSignatures(boolean needed) ->
-                "Ask for %s on a payout or a trader's new key.".formatted(needed ? "two signatures" : "one signature");
-            case Instruction.Place(var placement) ->
-                PlacementOrders.describe(placement) + ". Order it for the auctions that are listed afterwards.";
-            case Instruction.HandOver(var roster, var key) ->
-                "End this cluster's log, and hand every account over to cluster " + new Cluster(roster, key).id() + ".";
-            case null, default -> throw new IllegalArgumentException("no command drafts an order of this kind");
-        };
-    }
-
-    private static void show(Draft draft, PrintWriter out) {
-        out.println(words(draft));
-        out.printf("For cluster %s, drafted at %s.%n", draft.cluster(), Words.time(draft.issuedNs()));
-        draft.approvals().forEach(approval -> out.printf("Signed by %s%n", approval.key()));
     }
 
     @Command(
@@ -88,7 +46,7 @@ final class DraftCommands {
         @Override
         protected Exit run() {
             Draft draft = read(file);
-            print(draft, out -> show(draft, out));
+            print(draft, out -> out.print(DraftText.of(draft)));
             return Exit.OK;
         }
     }
@@ -106,62 +64,69 @@ final class DraftCommands {
 
         @Override
         protected Exit run() {
-            Draft signed = read(file).signedBy(KeyFile.read(key));
+            Draft draft = read(file);
+            if (!draft.isProved()) {
+                throw new IllegalArgumentException(
+                        file
+                                + " has no proof that it will lapse, as drafts from before 7.0.0 have none. 'gavel exchange send' adds one");
+            }
+            Draft signed = draft.signedBy(KeyFile.read(key));
             DraftOption.FORMAT.write(file, signed);
-            print(signed, out -> show(signed, out));
+            print(signed, out -> out.print(DraftText.of(signed)));
             return Exit.OK;
         }
     }
 
     @Command(
             name = "send",
-            description = "Give a signed draft to the validators. It needs no key, and cannot act twice.",
+            description = {
+                "Give a signed draft to the validators, with the checks and the answer of the command that drafted it. It cannot act twice.",
+                "It signs nothing with --key, and needs one only to read what a payout, a revocation or a curtailment has done."
+            },
             footer = "  gavel exchange send payouts.order")
     static final class Send extends UrgentAction {
-        /** These never reach the log, so the same draft can yet pass. */
-        private static final Set<Refusal> UNDECIDED = Set.of(
-                Refusal.BUSY,
-                Refusal.BAD_SIGNATURE,
-                Refusal.NOT_PERMITTED,
-                Refusal.TOO_FEW_OF_THE_ROOT,
-                Refusal.SECOND_SIGNATURE,
-                Refusal.NEW_ROOT_UNPROVED);
-
         @Parameters(
                 paramLabel = "FILE",
                 arity = "1..*",
                 description = "The draft, or copies of it that were signed apart.")
         private List<Path> files;
 
+        @Mixin
+        private HandOverCommand.NextKey nextKey;
+
+        @Override
+        protected boolean followsHandovers() {
+            return !(read(files.getFirst()).content() instanceof Order.After(long _, Instruction.HandOver _));
+        }
+
         @Override
         Exit give(Client client) {
-            Order order = joined(client.cluster()).order();
-            Outcome outcome = order.instruction().isUrgent()
-                    ? decided(
-                            client.cluster(),
-                            client.orders().sendUrgently(order),
-                            holders -> "no quorum has logged the order yet. It is held by %d of %d validators."
-                                    .formatted(
-                                            holders.holding(), client.cluster().size()))
-                    : outcome(() -> client.orders().send(order));
-            if (outcome.isRefused(Refusal.TOO_OLD)) {
-                note(
-                        "A draft lapses once another order about the same thing is logged. If it is still meant, draft it anew.");
-            } else if (outcome instanceof Outcome.Refused refused && !UNDECIDED.contains(refused.refusal())) {
-                note("A refused draft stays refused. Once the cause has gone, draft it anew.");
+            Draft draft = joined(client.cluster());
+            if (draft.approvals().isEmpty()) {
+                prove(client, draft);
+                throw new IllegalArgumentException("nobody has signed it: see 'gavel exchange sign'");
             }
-            if (outcome instanceof Outcome.Crossed) {
-                throw new Failure(
-                        Exit.FAILED,
-                        "another revocation was logged since this one was drafted, so all of the account's keys are revoked. Draft it anew");
+            Giving giving = new Giving(this, client, Optional.empty(), Optional.of(draft));
+            Instruction instruction = draft.order().instruction();
+            try {
+                return instruction instanceof Instruction.HandOver(var roster, var key)
+                        ? HandOverCommand.handOver(giving, new Cluster(roster, key), nextKey)
+                        : giving.give(instruction);
+            } catch (Failure e) {
+                if (e.exit() == Exit.FAILED) {
+                    prove(client, draft);
+                }
+                throw e;
             }
-            Exit exit = report(
-                    changed(outcome),
-                    "It is in the log." + next(order.instruction()),
-                    "Nothing changed: an earlier order had done this." + next(order.instruction()));
-            return outcome instanceof Outcome.Barred barred && !barred.missed().isEmpty()
-                    ? missed(client, barred.missed())
-                    : exit;
+        }
+
+        /** Lets further keys sign a draft of an earlier release. */
+        private void prove(Client client, Draft draft) {
+            if (draft.proof().isEmpty()) {
+                Optional.of(draft.provedBy(Futures.await(client.orders().heightProof())))
+                        .filter(Draft::isProved)
+                        .ifPresent(proved -> DraftOption.FORMAT.write(files.getFirst(), proved));
+            }
         }
 
         private Draft joined(Cluster cluster) {
@@ -180,28 +145,7 @@ final class DraftCommands {
                 throw new IllegalArgumentException(
                         "it was drafted for cluster %s, and this is cluster %s".formatted(all.cluster(), cluster.id()));
             }
-            if (all.approvals().isEmpty()) {
-                throw new IllegalArgumentException("nobody has signed it: see 'gavel exchange sign'");
-            }
             return all;
-        }
-
-        private static String next(Instruction instruction) {
-            return switch (instruction) {
-                case Instruction.PayOut payOut ->
-                    " Send real money only for what 'gavel exchange payouts --reference %s' shows as paid."
-                            .formatted(payOut.reference());
-                case Instruction.HandOver _ -> " Now give 'gavel exchange hand-over' again, without --draft.";
-                default -> "";
-            };
-        }
-
-        private Exit missed(Client client, List<Digest> auctions) {
-            for (Digest id : auctions) {
-                AuctionInfo auction = Futures.await(client.reader().auction(id.toString()));
-                note("It did NOT reach %s (%s): the old keys' bids count there.".formatted(auction.name(), id));
-            }
-            return Exit.FAILED;
         }
     }
 }

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.client.Client;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Draft;
@@ -9,7 +10,8 @@ import picocli.CommandLine.Option;
 
 /** For a command whose order may need several keys. */
 final class DraftOption {
-    static final FileFormat<Draft> FORMAT = new FileFormat<>("order", 1, Draft.class, false);
+    static final FileFormat<Draft> FORMAT =
+            new FileFormat<>("order", 1, 2, draft -> draft.proof().isPresent() ? 2 : 1, Draft.class, false);
 
     @Option(
             names = "--draft",
@@ -21,12 +23,14 @@ final class DraftOption {
         return file.isPresent();
     }
 
-    Path write(Draft draft) {
-        Path to = file.orElseThrow();
+    Giving giving(UrgentAction command, Client client) {
+        return new Giving(command, client, file, Optional.empty());
+    }
+
+    static void write(Path to, Draft draft) {
         if (Presence.exists(to)) {
             throw new IllegalArgumentException(to + " exists, and may have signatures: give --draft a new file");
         }
         FORMAT.write(to, draft);
-        return to;
     }
 }

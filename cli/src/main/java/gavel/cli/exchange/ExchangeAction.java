@@ -5,20 +5,25 @@ import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
 import gavel.client.ClusterException;
-import gavel.client.Doubt;
+import gavel.client.Exchange;
 import gavel.client.Futures;
+import gavel.client.Reader;
 import gavel.client.exchange.Imports;
 import gavel.client.iec.CapacityDocument;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
 import gavel.protocol.file.KeyFile;
-import gavel.protocol.ledger.Draft;
+import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.sheet.Sheet;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,6 +48,11 @@ abstract class ExchangeAction extends ClusterAction {
 
     final Path keyFile() {
         return keyFile;
+    }
+
+    /** The folder for what this machine has given, and has not seen decided. */
+    final Path unconfirmed() {
+        return besideKey(".gavel-unconfirmed");
     }
 
     final Path besideKey(String name) {
@@ -78,22 +88,37 @@ abstract class ExchangeAction extends ClusterAction {
         return report(logged(() -> client.exchange(key()).order(instruction)), done, repeated);
     }
 
-    /** The same, unless it is only to be drafted. */
-    final Exit order(Client client, DraftOption draft, Instruction instruction, String done, String repeated) {
-        return draft.isGiven()
-                ? draft(client, draft, client.orders().draft(instruction))
-                : order(client, instruction, done, repeated);
+    /** A cluster that has handed over still answers, but what it says is no longer the present. */
+    final void requirePresent(Reader reader) {
+        requireCurrent(Futures.await(reader.successor()));
     }
 
-    final Exit draft(Client client, DraftOption option, CompletableFuture<Draft> drafted) {
-        // A draft names its cluster, and one that has handed over would refuse it after all had signed.
-        requireCurrent(Futures.await(client.reader().despite(new Doubt()).successor()));
-        Path file = option.write(Futures.await(drafted));
-        return report(
-                false,
-                "",
-                "Nothing is ordered yet. Have %s signed with 'gavel exchange sign', and then give it to 'gavel exchange send'."
-                        .formatted(file));
+    final void tell(String line) {
+        note(line);
+    }
+
+    final void show(Object result, Consumer<PrintWriter> text) {
+        print(result, text);
+    }
+
+    final List<Cluster> predecessors() {
+        return earlierClusters();
+    }
+
+    /**
+     * Reads what only the exchange may. It is empty if the key is missing or may not read, since {@code send} can do without one.
+     */
+    final <T> Optional<T> withKey(Client client, Function<Exchange, CompletableFuture<T>> read) {
+        try {
+            return Presence.exists(keyFile)
+                    ? Optional.of(Futures.await(read.apply(client.exchange(key()))))
+                    : Optional.empty();
+        } catch (ClusterException e) {
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     final Exit report(boolean changed, String done, String repeated) {

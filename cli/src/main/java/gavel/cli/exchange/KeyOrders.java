@@ -2,6 +2,7 @@ package gavel.cli.exchange;
 
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
+import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.Futures;
@@ -9,7 +10,6 @@ import gavel.client.exchange.Imports;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Instruction;
-import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Role;
 import gavel.sheet.Report;
@@ -62,11 +62,9 @@ final class KeyOrders {
                             .column("state", Line::state)
                             .column("key", Line::key),
                     lines,
-                    "The root needs %d of its %d keys. A payout or a trader's new key needs %s."
+                    "The root needs %d of its %d keys. %s."
                             .formatted(
-                                    keys.root().threshold(),
-                                    keys.root().keys().size(),
-                                    keys.twoSignatures() ? "two signatures" : "one signature"));
+                                    keys.root().threshold(), keys.root().keys().size(), needs(keys.twoSignatures())));
             return Exit.OK;
         }
     }
@@ -77,7 +75,7 @@ final class KeyOrders {
                     "For the root: let a key give the orders of some roles. Every granted key can read what is settled.",
             footer =
                     "  gavel exchange grant-key billing 3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29 --role read")
-    static final class Grant extends ExchangeAction {
+    static final class Grant extends UrgentAction {
         @Parameters(
                 index = "0",
                 paramLabel = "NAME",
@@ -102,15 +100,28 @@ final class KeyOrders {
         private DraftOption draft;
 
         @Override
-        protected Exit run(Client client) {
-            List<Role> sorted = roles.stream().distinct().sorted().toList();
-            return order(
-                    client,
-                    draft,
-                    new Instruction.GrantKey(name, Imports.key(granted), sorted),
-                    "Granted %s: %s.".formatted(name, roles(sorted)),
-                    name + " was granted already.");
+        Exit give(Client client) {
+            return grant(
+                    draft.giving(this, client),
+                    new Instruction.GrantKey(
+                            name,
+                            Imports.key(granted),
+                            roles.stream().distinct().sorted().toList()));
         }
+    }
+
+    static Exit grant(Giving giving, Instruction.GrantKey grant) {
+        String name = grant.name();
+        return giving.order(grant, changed -> {
+            if (!changed && isRevoked(giving, name)) {
+                throw new Failure(Exit.FAILED, name + " has been revoked since it was granted");
+            }
+            return giving.command()
+                    .report(
+                            changed,
+                            "Granted %s: %s.".formatted(name, roles(grant.roles())),
+                            name + " was granted already.");
+        });
     }
 
     @Command(
@@ -129,33 +140,42 @@ final class KeyOrders {
 
         @Override
         Exit give(Client client) {
-            if (draft.isGiven()) {
-                if (grant(client).isEmpty()) {
-                    throw new IllegalArgumentException(name + ": " + Refusal.UNKNOWN_KEY.explanation());
-                }
-                return draft(client, draft, client.orders().draft(new Instruction.RevokeKey(name)));
+            Giving giving = draft.giving(this, client);
+            if (draft.isGiven() && granted(giving, name).isEmpty()) {
+                throw new IllegalArgumentException(name + ": " + Refusal.UNKNOWN_KEY.explanation());
             }
-            Outcome outcome = decided(
-                    client.cluster(),
-                    client.exchange(key()).revokeKey(name),
-                    holders -> "no quorum has logged the order yet. "
-                            + prospects(
-                                    client.cluster(),
-                                    holders,
-                                    "the key will be revoked ahead of its orders, but for any that the validators have voted for already",
-                                    "Its orders may be logged first"));
-            // A key that has ended itself cannot sign the repeat.
-            boolean repeated = outcome.isRefused(Refusal.NOT_PERMITTED)
-                    && grant(client).filter(ExchangeKeys.Grant::revoked).isPresent();
-            return report(
-                    !repeated && changed(outcome),
-                    name + " is revoked. The orders that it had logged by now stand.",
-                    name + " was revoked already.");
+            return revoke(giving, new Instruction.RevokeKey(name));
         }
+    }
 
-        private Optional<ExchangeKeys.Grant> grant(Client client) {
-            return Futures.await(client.orders().keys(Optional.empty())).named(name);
-        }
+    static Exit revoke(Giving giving, Instruction.RevokeKey revoke) {
+        String name = revoke.name();
+        return giving.urgently(
+                revoke,
+                () -> giving.exchange().revokeKey(name),
+                holders -> "no quorum has logged the order yet. "
+                        + UrgentAction.prospects(
+                                giving.client().cluster(),
+                                holders,
+                                "the key will be revoked ahead of its orders, but for any that the validators have voted for already",
+                                "Its orders may be logged first"),
+                outcome -> {
+                    // A key that has ended itself cannot sign the repeat.
+                    boolean repeated = outcome.isRefused(Refusal.NOT_PERMITTED) && isRevoked(giving, name);
+                    return giving.command()
+                            .report(
+                                    !repeated && ExchangeAction.changed(outcome),
+                                    name + " is revoked. The orders that it had logged by now stand.",
+                                    name + " was revoked already.");
+                });
+    }
+
+    private static boolean isRevoked(Giving giving, String name) {
+        return granted(giving, name).filter(ExchangeKeys.Grant::revoked).isPresent();
+    }
+
+    private static Optional<ExchangeKeys.Grant> granted(Giving giving, String name) {
+        return Futures.await(giving.client().orders().keys(Optional.empty())).named(name);
     }
 
     @Command(
@@ -165,7 +185,7 @@ final class KeyOrders {
                 "The present root signs the draft, and so does each key that is new to it."
             },
             footer = "  gavel exchange set-root KEY1 KEY2 KEY3 --threshold 2 --draft root.order")
-    static final class SetRoot extends ExchangeAction {
+    static final class SetRoot extends UrgentAction {
         @Parameters(paramLabel = "KEY", arity = "1..*", description = "Its public keys.")
         private List<String> keys;
 
@@ -180,21 +200,28 @@ final class KeyOrders {
         private DraftOption draft;
 
         @Override
-        protected Exit run(Client client) {
+        Exit give(Client client) {
             ExchangeKeys.Root root = new ExchangeKeys.Root(
                     threshold, keys.stream().map(Imports::key).toList());
             if (!draft.isGiven()) {
                 throw new IllegalArgumentException("give --draft FILE, since the new keys must sign too");
             }
-            return draft(client, draft, client.orders().draft(new Instruction.SetRoot(root)));
+            return setRoot(draft.giving(this, client), new Instruction.SetRoot(root));
         }
+    }
+
+    static Exit setRoot(Giving giving, Instruction.SetRoot order) {
+        String root = "The root needs %d of these %d keys"
+                .formatted(order.root().threshold(), order.root().keys().size());
+        return giving.order(order, root + " from now on.", root + ", as before.");
     }
 
     @Command(
             name = "two-signatures",
-            description = "For the root: say whether a payout, or a trader's new key, needs two keys with its role.",
+            description =
+                    "For the root: say whether a credit, a payout, a curtailment or a trader's new key needs two keys with its role.",
             footer = "  gavel exchange two-signatures on")
-    static final class TwoSignatures extends ExchangeAction {
+    static final class TwoSignatures extends UrgentAction {
         enum Need {
             ON,
             OFF
@@ -207,15 +234,17 @@ final class KeyOrders {
         private DraftOption draft;
 
         @Override
-        protected Exit run(Client client) {
-            String needs =
-                    "A payout or a trader's new key needs " + (need == Need.ON ? "two signatures" : "one signature");
-            return order(
-                    client,
-                    draft,
-                    new Instruction.TwoSignatures(need == Need.ON),
-                    needs + " from now on.",
-                    needs + ", as before.");
+        Exit give(Client client) {
+            return twoSignatures(draft.giving(this, client), new Instruction.TwoSignatures(need == Need.ON));
         }
+    }
+
+    static Exit twoSignatures(Giving giving, Instruction.TwoSignatures order) {
+        return giving.order(order, needs(order.needed()) + " from now on.", needs(order.needed()) + ", as before.");
+    }
+
+    static String needs(boolean twoSignatures) {
+        return "A credit, a payout, a curtailment or a trader's new key needs "
+                + (twoSignatures ? "two signatures" : "one signature");
     }
 }

@@ -13,6 +13,7 @@ import gavel.protocol.api.Balance;
 import gavel.protocol.file.PlacementFile;
 import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Refusal;
 import gavel.sheet.Sheet;
 import gavel.wire.Digest;
 import java.nio.file.Path;
@@ -195,7 +196,7 @@ final class PlacementOrders {
                 "No auction may be unsettled. A new shard must be running, and one that goes must have archived its auctions."
             },
             footer = "  gavel exchange place next.json")
-    static final class Place extends ExchangeAction {
+    static final class Place extends UrgentAction {
         @Parameters(paramLabel = "FILE", description = "From 'gavel exchange placement'.")
         private Path file;
 
@@ -203,17 +204,27 @@ final class PlacementOrders {
         private DraftOption draft;
 
         @Override
-        protected Exit run(Client client) {
-            requireCurrent(Futures.await(client.reader().successor()));
-            Cluster present = Futures.await(client.placements().present());
-            Placement next = PlacementFile.read(file, present);
-            String repeated = "Already ordered. " + describe(next) + ".";
-            if (next.equals(present.placement())) {
-                return report(false, "", repeated);
-            }
-            new PlacementChecks(client, present, next).requireAll(client.exchange(key()));
-            return order(client, draft, new Instruction.Place(next), "Ordered. " + describe(next) + ".", repeated);
+        Exit give(Client client) {
+            requirePresent(client.reader());
+            return place(
+                    draft.giving(this, client),
+                    PlacementFile.read(file, Futures.await(client.placements().present())));
         }
+    }
+
+    static Exit place(Giving giving, Placement next) {
+        Client client = giving.client();
+        giving.command().requirePresent(client.reader());
+        Cluster present = Futures.await(client.placements().present());
+        String repeated = "Already ordered. " + describe(next) + ".";
+        if (next.equals(present.placement())) {
+            return giving.command().report(false, "", repeated);
+        }
+        if (!next.follows(present.placement(), present.size())) {
+            throw new IllegalArgumentException(Refusal.BAD_PLACEMENT.explanation());
+        }
+        new PlacementChecks(client, present, next).requireAll();
+        return giving.order(new Instruction.Place(next), "Ordered. " + describe(next) + ".", repeated);
     }
 
     static String describe(Placement placement) {

@@ -7,7 +7,8 @@ import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Where a suspension or a revocation has voided bids. Its outcome speaks only of the auctions that were unsettled when it was logged.
@@ -24,8 +25,9 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<
         }
     }
 
-    /** @param isVoid says whether the bids are void in a settled auction */
-    static Reach of(Outcome.Barred outcome, List<AuctionInfo> all, long givenNs, Predicate<Digest> isVoid) {
+    /** @param isVoid says whether the bids are void in a settled auction, unless the validators refuse to */
+    static Reach of(
+            Outcome.Barred outcome, List<AuctionInfo> all, long givenNs, Function<Digest, Optional<Boolean>> isVoid) {
         long lastCloseNs = all.stream()
                 .filter(auction -> auction.stage() == Stage.SETTLED && auction.closeNs() <= givenNs)
                 .mapToLong(AuctionInfo::closeNs)
@@ -58,20 +60,16 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<
         unknown.add(new Named(cluster, "the last auctions of an earlier cluster"));
     }
 
-    private void addSettled(Named auction, Predicate<Digest> isVoid) {
-        try {
-            (isVoid.test(auction.auction()) ? reached : missed).add(auction);
-        } catch (ClusterException e) {
-            if (!e.isRefusal()) {
-                throw e;
-            }
-            unknown.add(auction);
-        }
+    private void addSettled(Named auction, Function<Digest, Optional<Boolean>> isVoid) {
+        isVoid.apply(auction.auction())
+                .map(it -> it ? reached : missed)
+                .orElse(unknown)
+                .add(auction);
     }
 
-    private void addEarlier(Named auction, Predicate<Digest> isVoid) {
+    private void addEarlier(Named auction, Function<Digest, Optional<Boolean>> isVoid) {
         try {
-            (isVoid.test(auction.auction()) ? reached : earlier).add(auction);
+            isVoid.apply(auction.auction()).ifPresent(it -> (it ? reached : earlier).add(auction));
         } catch (ClusterException _) {
             // This attempt could not have reached it.
         }

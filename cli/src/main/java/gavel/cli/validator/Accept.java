@@ -65,10 +65,13 @@ final class Accept extends Action {
     }
 
     private void acceptSuccessor(Digest next) {
-        KeyFolder.open(configFile.read().keys()).accept(next);
+        NodeConfig config = configFile.read();
+        KeyFolder.open(config.keys())
+                .acceptSuccessor(ClusterFile.read(config.cluster()).roster().epoch() + 1, next);
         print(
                 new Accepted(next),
-                out -> out.println("This validator will vote for a handover to cluster " + next + "."));
+                out -> out.println(
+                        "This validator will vote for a handover to cluster " + next + ", and to no other."));
     }
 
     private void acceptPlacement(NodeConfig config, Path file) {

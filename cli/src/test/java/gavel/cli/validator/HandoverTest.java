@@ -138,6 +138,7 @@ class HandoverTest {
     @Test
     void aSecondHeirOfTheSameClusterIsRefused() throws Exception {
         start(TRIALS_NEXT, "--after " + file(OLD));
+        admin.accept(next);
         admin.ok(handOver(OLD, NEXT));
         admin.refused(handOver(OLD, TRIALS_NEXT), 1, "has handed over to cluster " + next.id());
     }

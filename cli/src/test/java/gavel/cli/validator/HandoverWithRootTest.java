@@ -38,13 +38,12 @@ class HandoverWithRootTest {
             admin.ok("exchange grant-key money " + keys.get("money") + " --role money --key @first.key" + OLD);
             admin.ok("exchange set-root %s %s --threshold 2 --draft @root.order".formatted(keys.get("x"), keys.get("y"))
                     + OLD);
-            send(admin, "root", "first", "x", "y");
+            send(admin, "root", "", "first", "x", "y");
 
             assertThat(admin.gavel(HAND_OVER).text()).contains("--next-key");
             assertThat(admin.gavel(HAND_OVER + " --next-key @next.key").text()).contains("lacks the role");
             admin.ok(HAND_OVER + " --next-key @next.key --draft @over.order");
-            assertThat(send(admin, "over", "x", "y")).contains("again, without --draft");
-            admin.ok(HAND_OVER + " --next-key @next.key");
+            assertThat(send(admin, "over", " --next-key @next.key", "x", "y")).contains("Every account and balance");
             admin.ok(HAND_OVER + " --next-key @next.key");
 
             Files.writeString(folder.resolve("money.csv"), "account,amount\nanna,100\n");
@@ -57,8 +56,8 @@ class HandoverWithRootTest {
         }
     }
 
-    private static String send(Administrator admin, String order, String... signers) {
+    private static String send(Administrator admin, String order, String options, String... signers) {
         Stream.of(signers).forEachOrdered(key -> admin.ok("exchange sign @" + order + ".order --key @" + key + ".key"));
-        return admin.ok("exchange send @" + order + ".order" + OLD);
+        return admin.ok("exchange send @" + order + ".order" + options + OLD);
     }
 }

@@ -10,6 +10,7 @@ import gavel.protocol.Money;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Refusal;
 import gavel.protocol.market.Capacity;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RowsStored;
@@ -59,6 +60,9 @@ public final class Curtailing {
         List<Capacity.Level> cuts = new ArrayList<>();
         List<String> mistakes = new ArrayList<>();
         for (Capacity.Level level : levels) {
+            if (level.lot() >= lots.size()) {
+                throw new IllegalArgumentException("nothing was curtailed: " + Refusal.UNKNOWN_LOT.explanation());
+            }
             Listing.Lot lot = lots.get(level.lot());
             Optional<Integer> earlierMw = auction.capacity().curtailedMw(level.lot());
             int soldMw = day.result()

@@ -3,17 +3,19 @@ package gavel.client.exchange;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
-import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.ask.Inquiry;
 import gavel.client.net.Call;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Draft;
+import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Ends one cluster's log for good, and carries its final state to the next. Each step is safe to repeat. */
@@ -32,11 +35,11 @@ public final class Handover {
     private final Client old;
     private final SigningKey oldKey;
     private final Client heir;
-    private final Exchange heirsExchange;
+    private final SigningKey heirsKey;
 
     /** Takes each cluster with its key.
      *
-     * @param oldKey the root, or any of the exchange's keys once the root has signed a {@link #draft}
+     * @param oldKey the root. Any key will do once the root has signed a {@link #draft}
      * @param heirsKey the one in the next cluster's roster */
     public Handover(Client old, SigningKey oldKey, Client heir, SigningKey heirsKey) {
         if (!heirsKey.verifyingKey().equals(heir.cluster().roster().exchange())) {
@@ -46,7 +49,7 @@ public final class Handover {
         this.old = old;
         this.oldKey = oldKey;
         this.heir = heir;
-        this.heirsExchange = heir.exchange(heirsKey);
+        this.heirsKey = heirsKey;
     }
 
     /**
@@ -54,20 +57,38 @@ public final class Handover {
      * {@link ClusterException}, having changed nothing, if either cluster is bound to a third. The heir's roster binds it.
      */
     public CompletableFuture<Outcome> run() {
-        Exchange exchange = old.exchange(oldKey);
+        return run(() -> Futures.then(
+                recall(),
+                recalled -> recalled instanceof Outcome.Refused
+                        ? CompletableFuture.completedFuture(recalled)
+                        : old.exchange(oldKey).order(Instruction.HandOver.to(heir.cluster()))));
+    }
+
+    /** The same with a {@link #draft} that the root has signed. */
+    public CompletableFuture<Outcome> run(Order signed) {
+        if (!HandoverProof.named(signed.instruction())
+                .map(Cluster::id)
+                .equals(Optional.of(heir.cluster().id()))) {
+            throw new IllegalArgumentException(
+                    "the order does not hand over to cluster " + heir.cluster().id());
+        }
+        return run(() -> old.orders().send(signed));
+    }
+
+    /** For a root of several keys: the order that ends the old log, after the same checks. */
+    public CompletableFuture<Draft> draft() {
+        return Futures.then(
+                Futures.then(Futures.then(heirIsRunning(), _ -> heirIsFit()), _ -> recall()),
+                _ -> old.orders().draft(Instruction.HandOver.to(heir.cluster())));
+    }
+
+    private CompletableFuture<Outcome> run(Supplier<CompletableFuture<Outcome>> order) {
         if (heir.cluster().roster().epoch() != old.cluster().roster().epoch() + 1) {
             return CompletableFuture.completedFuture(new Outcome.Refused(Refusal.BAD_SUCCESSOR, ""));
         }
         return Futures.then(
                 Futures.then(heirIsRunning(), _ -> finalState(old)),
-                last -> last.map(this::bequeath).orElseGet(() -> end(exchange)));
-    }
-
-    /** For a root of several keys: the order that ends the old log, after the same checks. Once that is logged, {@link #run} does the rest. */
-    public CompletableFuture<Draft> draft() {
-        return Futures.then(
-                Futures.then(heirIsRunning(), _ -> prepare(old.exchange(oldKey))),
-                _ -> old.orders().draft(Instruction.HandOver.to(heir.cluster())));
+                last -> last.map(this::bequeath).orElseGet(() -> end(order)));
     }
 
     private CompletableFuture<List<Boolean>> heirIsRunning() {
@@ -86,24 +107,18 @@ public final class Handover {
                 .toList());
     }
 
-    /** The outcome is that of the recall. */
-    private CompletableFuture<Outcome> prepare(Exchange exchange) {
+    private CompletableFuture<Boolean> heirIsFit() {
         if (heir.cluster().roster().predecessor().isEmpty()) {
             throw new ClusterException(
                     true,
                     "the next cluster's roster names no predecessor, so another cluster could take its place, and nothing"
                             + " was done: make the roster again with 'gavel validator roster --after', and hold a new ceremony");
         }
-        return Futures.then(Futures.then(heirHasTheRules(), _ -> heirIsAccepted(exchange)), _ -> recall(exchange));
+        return Futures.then(heirHasTheRules(), _ -> heirIsAccepted());
     }
 
-    private CompletableFuture<Outcome> end(Exchange exchange) {
-        CompletableFuture<Outcome> ordered = Futures.then(
-                prepare(exchange),
-                recalled -> recalled instanceof Outcome.Refused
-                        ? CompletableFuture.completedFuture(recalled)
-                        : exchange.order(Instruction.HandOver.to(heir.cluster())));
-        return Futures.then(ordered, outcome -> {
+    private CompletableFuture<Outcome> end(Supplier<CompletableFuture<Outcome>> order) {
+        return Futures.then(Futures.then(heirIsFit(), _ -> order.get()), outcome -> {
             // A log that has ended takes no order, not even a repeat. Its final state says who inherits.
             boolean refused = outcome instanceof Outcome.Refused && !outcome.isRefused(Refusal.HANDED_OVER);
             return refused
@@ -113,9 +128,9 @@ public final class Handover {
     }
 
     /** A second cluster that took over under 2.0.0 has its predecessor's names only in its log, which does not pass on. */
-    private CompletableFuture<Outcome> recall(Exchange exchange) {
+    private CompletableFuture<Outcome> recall() {
         return old.cluster().roster().epoch() == 2
-                ? exchange.recall(List.of())
+                ? old.exchange(oldKey).recall(List.of())
                 : CompletableFuture.completedFuture(new Outcome.Repeated());
     }
 
@@ -137,9 +152,9 @@ public final class Handover {
     }
 
     /** Otherwise the order would wait in the validators, with no answer. */
-    private CompletableFuture<Boolean> heirIsAccepted(Exchange exchange) {
+    private CompletableFuture<Boolean> heirIsAccepted() {
         Digest next = heir.cluster().id();
-        return Futures.map(exchange.acceptances(next), said -> {
+        return Futures.map(old.orders().acceptances(next), said -> {
             int accepting = Collections.frequency(said, true);
             if (accepting < old.cluster().quorum()) {
                 throw new ClusterException(
@@ -211,7 +226,12 @@ public final class Handover {
         }
         // With the last page, an inherited root takes the place of the heir's key.
         CompletableFuture<Outcome> inherited = Futures.map(
-                bequeath(last, 0),
+                Futures.then(
+                        heir.reader().awaitsInheritance(),
+                        awaits ->
+                                awaits || heir.cluster().roster().predecessor().isEmpty()
+                                        ? bequeath(last, 0)
+                                        : CompletableFuture.completedFuture(new Outcome.Repeated())),
                 outcome -> outcome.isRefused(Refusal.NOT_PERMITTED) || outcome.isRefused(Refusal.TOO_FEW_OF_THE_ROOT)
                         ? new Outcome.Repeated()
                         : outcome);
@@ -242,9 +262,14 @@ public final class Handover {
 
     private CompletableFuture<Outcome> bequeath(CertifiedCheckpoint last, int page) {
         var ordered = Futures.then(
-                old.auditReader().page(last.checkpoint(), page, new Credential.Key(oldKey)),
-                bytes -> heirsExchange.order(new Instruction.Inherit(
-                        old.cluster().roster(), old.cluster().key(), last, page, bytes)));
+                Futures.orElse(
+                        old.auditReader().page(last.checkpoint(), page, new Credential.Key(oldKey)),
+                        failure -> failure instanceof ClusterException
+                                && !oldKey.verifyingKey().equals(heirsKey.verifyingKey()),
+                        () -> old.auditReader().page(last.checkpoint(), page, new Credential.Key(heirsKey))),
+                bytes -> heir.exchange(heirsKey)
+                        .order(new Instruction.Inherit(
+                                old.cluster().roster(), old.cluster().key(), last, page, bytes)));
         return Futures.then(
                 ordered,
                 outcome -> page + 1 == last.checkpoint().pages().size() || outcome instanceof Outcome.Refused

@@ -2,7 +2,6 @@ package gavel.client.exchange;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
-import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.net.Call;
@@ -22,11 +21,11 @@ public record PlacementChecks(Client client, Cluster present, Placement next) {
     private static final int PATIENCE_S = 8;
 
     /** For the exchange. Without consent the order would wait in the validators, with no answer. */
-    public void requireAll(Exchange exchange) {
+    public void requireAll() {
         for (int shard = next.shards(); shard < present.shards(); shard++) {
             requireArchived(shard, IntStream.rangeClosed(1, present.size()), present.quorum());
         }
-        List<Boolean> said = Futures.await(exchange.acceptances(present.idOf(next)));
+        List<Boolean> said = Futures.await(client.orders().acceptances(present.idOf(next)));
         int accepting = Collections.frequency(said, true);
         if (accepting < present.quorum()) {
             throw new ClusterException(

@@ -26,6 +26,9 @@ final class Access {
         /** The same, or that of this validator's own identity, which its spare has. */
         FOLLOWER,
 
+        /** The exchange's, or for the final state that of the next cluster's roster, until that cluster has taken over. */
+        HEIR,
+
         /** The exchange's with {@link Pass#EXPORT_LIFE}, but anyone if the path names a public auction. */
         AUDITOR,
 
@@ -67,6 +70,7 @@ final class Access {
             case ACCOUNT -> asAccount(request, start);
             case EXCHANGE -> asExchange(request, start);
             case FOLLOWER -> asFollower(request, start);
+            case HEIR -> asHeir(request, start);
             case AUDITOR -> asAuditor(request, start);
         }
     }
@@ -145,6 +149,25 @@ final class Access {
         } else {
             asExchange(request, step);
         }
+    }
+
+    /** An ended log grants no key, so a handover must not depend on one. */
+    private void asHeir(Request request, Runnable step) {
+        Pass pass = pass(request, "");
+        int height = request.position("height");
+        Runnable otherwise = () -> asCurrentExchange(request, pass, step);
+        verify(
+                request,
+                pass,
+                Pass.LIFE,
+                () -> withLedger(request, () -> {
+                    if (backend.ledger().successor().isPresent()
+                            && backend.ledger().height() == height) {
+                        laterBars.ifHeir(request, pass.key(), step, otherwise);
+                    } else {
+                        otherwise.run();
+                    }
+                }));
     }
 
     private void asCurrentExchange(Request request, Pass pass, Runnable step) {

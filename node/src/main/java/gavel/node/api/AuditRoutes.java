@@ -93,7 +93,10 @@ final class AuditRoutes {
 
     void acceptance(Request request) {
         Digest next = Request.parse("the path", () -> Digest.fromHex(request.path("cluster")));
-        request.reply(new Replies.Acceptance(backend.validator().self().host().acceptsSuccessor(next)));
+        backend.slowly(
+                request,
+                () -> request.reply(
+                        new Replies.Acceptance(backend.validator().self().host().acceptsSuccessor(next))));
     }
 
     void rules(Request request) {

@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.core.host.Self;
 import gavel.core.log.Verified;
 import gavel.node.port.FairQueue;
 import gavel.protocol.Listing;
@@ -9,8 +10,10 @@ import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.SignedHeight;
 import gavel.wire.Digest;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What tells the exchange where its urgent orders, listings and payouts stand. */
 final class ExchangeRoutes {
@@ -22,6 +25,9 @@ final class ExchangeRoutes {
     private final FairQueue checking;
     private final Bodies urgent =
             new Bodies(URGENT_BYTES, "an urgent order has at most " + URGENT_BYTES + " bytes", 16 * URGENT_BYTES);
+
+    /** The core's thread signs each height once, since anyone may ask. */
+    private @Nullable SignedHeight signed;
 
     ExchangeRoutes(Backend backend, AuctionRoutes auctions) {
         this.auctions = auctions;
@@ -61,6 +67,26 @@ final class ExchangeRoutes {
                 backend,
                 request,
                 () -> request.reply(new Replies.Height(backend.ledger().height())));
+    }
+
+    void signedHeight(Request request) {
+        CurrentLedger.read(backend, request, () -> {
+            long height = backend.ledger().height();
+            if (signed == null || signed.height() != height) {
+                Self self = backend.validator().self();
+                signed = SignedHeight.sign(backend.cluster(), self.validator(), self.identity(), height);
+            }
+            request.reply(signed);
+        });
+    }
+
+    /** Only those who have the order, or may read the log, know its subject. */
+    void standing(Request request) {
+        Digest order = Request.parse("the path", () -> Digest.fromHex(request.path("order")));
+        CurrentLedger.read(backend, request, () -> {
+            Optional<Boolean> superseded = backend.ledger().isSuperseded(order);
+            request.reply(new Replies.Standing(superseded.isPresent(), superseded.orElse(false)));
+        });
     }
 
     void exchangeKeys(Request request) {

@@ -58,6 +58,22 @@ final class LaterBars implements AutoCloseable {
         });
     }
 
+    /** Runs {@code step} if the key is in the next cluster's roster, and that cluster has yet to take over. */
+    void ifHeir(Request request, VerifyingKey key, Runnable step, Runnable otherwise) {
+        long height = backend.ledger().height();
+        backend.slowly(request, () -> {
+            Client heir = latest(height);
+            if (!heir.cluster().roster().succeeds(backend.cluster())
+                    || !heir.cluster().roster().exchange().equals(key)) {
+                otherwise.run();
+                return;
+            }
+            var _ = heir.reader()
+                    .awaitsInheritance()
+                    .whenComplete((awaits, failure) -> request.guard(failure == null && awaits ? step : otherwise));
+        });
+    }
+
     private void ask(Request request, VerifyingKey key, int places, Consumer<Replies.BarredKey> step) {
         long height = backend.ledger().height();
         backend.slowly(request, () -> {

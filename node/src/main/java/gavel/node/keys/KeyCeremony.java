@@ -128,6 +128,9 @@ public final class KeyCeremony {
             KeyFolder.Share share = earlier.isPresent() ? earlier.get() : ceremony.makeShare();
             Files.deleteIfExists(ceremony.snapshotFile);
             Cluster cluster = new Cluster(roster, share.transcript().key());
+            if (roster.epoch() > 1) {
+                ceremony.keys.acceptSuccessor(roster.epoch(), cluster.id());
+            }
             // One that is there may have addresses that were edited since the roster was made.
             if (!Presence.exists(config.cluster())) {
                 ClusterFile.write(config.cluster(), cluster);

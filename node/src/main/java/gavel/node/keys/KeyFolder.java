@@ -27,7 +27,10 @@ import java.util.stream.Stream;
 public final class KeyFolder {
     private static final FileFormat<Identity> IDENTITY = new FileFormat<>("identity", 1, Identity.class, true);
     private static final FileFormat<Share> SHARE = new FileFormat<>("share", 1, Share.class, true);
+    private static final FileFormat<Successor> SUCCESSOR = new FileFormat<>("successor", 1, Successor.class, false);
     private static final String IDENTITY_FILE = "identity.json";
+
+    record Successor(Digest cluster) {}
 
     public record Identity(KeyFile signing, TlsIdentity tls) {}
 
@@ -152,16 +155,33 @@ public final class KeyFolder {
         DurableFiles.writeSecret(genesisMark(cluster, shard), new byte[0]);
     }
 
-    /** Whether the administrator has joined the ceremony of that epoch's cluster, or has named it to {@link #accept}. */
-    public boolean accepts(int epoch, Digest cluster) {
-        Path share = shareFile(epoch, cluster);
-        return Presence.exists(acceptanceMark(cluster))
-                || (Presence.exists(share)
-                        && Vault.read(SHARE, share).cluster().cluster().id().equals(cluster));
+    /**
+     * Whether the administrator consents to this placement, or to a handover to this cluster of that epoch. A folder that was restored,
+     * or written before 7.0.0, has no word on which cluster came last, so there every ceremony counts.
+     */
+    public boolean accepts(int epoch, Digest next) {
+        if (Presence.exists(acceptanceMark(next))) {
+            return true;
+        }
+        if (Presence.exists(successorFile(epoch))) {
+            return SUCCESSOR.read(successorFile(epoch)).cluster().equals(next);
+        }
+        Path share = shareFile(epoch, next);
+        return Presence.exists(share)
+                && Vault.read(SHARE, share).cluster().cluster().id().equals(next);
     }
 
-    public void accept(Digest successor) {
-        DurableFiles.writeSecret(acceptanceMark(successor), new byte[0]);
+    public void accept(Digest placement) {
+        DurableFiles.writeSecret(acceptanceMark(placement), new byte[0]);
+    }
+
+    /** It ends the consent to any other cluster of that epoch, so an order for one that was dropped gets no vote. */
+    public void acceptSuccessor(int epoch, Digest cluster) {
+        SUCCESSOR.write(successorFile(epoch), new Successor(cluster));
+    }
+
+    private Path successorFile(int epoch) {
+        return path.resolve("successor-" + epoch + ".json");
     }
 
     private Path acceptanceMark(Digest cluster) {

@@ -614,6 +614,19 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/OrderReply"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/orders/{order}:
+    get:
+      operationId: standing
+      summary: Whether an order is decided, and whether a later one about the same thing has taken effect
+      parameters:
+        - {name: order, in: path, required: true, description: "The order's subject, as its block's header has it.", schema: {type: string}}
+      responses:
+        "200":
+          description: It counts as decided only while it is among the latest 4,096 orders.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Standing"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cancellations:
     get:
       operationId: latestCommit
@@ -748,6 +761,17 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Height"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/signed-height:
+    get:
+      operationId: signedHeight
+      summary: The log's height with this validator's signature, for those who sign a draft offline
+      responses:
+        "200":
+          description: The validator's identity signs `H("log-height", cluster, height)`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SignedHeight"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/successor:
     get:
       operationId: successor
@@ -775,8 +799,7 @@ paths:
   /v1/log/acceptances/{cluster}:
     get:
       operationId: acceptance
-      summary: Whether this validator would vote for a handover to a cluster or for a placement, for the exchange
-      security: [{pass: []}]
+      summary: Whether this validator would vote for a handover to a cluster or for a placement
       parameters:
         - {name: cluster, in: path, required: true, description: The id of the next cluster or placement., schema: {type: string}}
       responses:
@@ -856,7 +879,7 @@ paths:
   /v1/log/checkpoints/{height}/pages/{page}:
     get:
       operationId: snapshotPage
-      summary: One page of a checkpoint's snapshot, for the exchange
+      summary: One page of a checkpoint's snapshot, for the exchange. The next roster's key may read the last one until its cluster has taken over
       security: [{pass: []}]
       parameters:
         - name: height
@@ -2273,6 +2296,12 @@ components:
       required: [bytes]
       properties:
         bytes: {type: string, contentEncoding: base16}
+    Replies.Standing:
+      type: object
+      required: [decided, superseded]
+      properties:
+        decided: {type: boolean}
+        superseded: {type: boolean}
     Replies.Successor:
       type: object
       required: []
@@ -2403,6 +2432,13 @@ components:
         f: {$ref: "#/components/schemas/Scalar"}
     Signature:
       {type: string, pattern: '^[0-9a-f]{128}$'}
+    SignedHeight:
+      type: object
+      required: [validator, height, signature]
+      properties:
+        validator: {type: integer}
+        height: {type: integer, format: int64}
+        signature: {$ref: "#/components/schemas/Signature"}
     SlotFate:
       oneOf:
         - {$ref: "#/components/schemas/SlotFate.Included"}

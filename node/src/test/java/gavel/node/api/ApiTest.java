@@ -299,6 +299,7 @@ class ApiTest {
                 "to",
                 3));
         values.put("cluster", cluster.id());
+        values.put("order", Digest.ZERO);
         values.put("height", awaitJson(Urls.auction(auction) + "/end", null).getLong("endedAt"));
         ReceiptHeader batch =
                 ((Fate.Acknowledged) receipts.getFirst()).receipt().next().header();

@@ -209,6 +209,7 @@ class ConfidentialTest {
                     "name",
                     "day"));
             values.put("cluster", cluster.id());
+            values.put("order", Digest.ZERO);
             values.put("placement", Digest.ZERO);
             values.put("key", key(losers.get(shard)).verifyingKey());
             values.putAll(Map.of("from", 1, "to", height, "height", height));

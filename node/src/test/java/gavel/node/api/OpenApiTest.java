@@ -12,6 +12,7 @@ import gavel.protocol.api.Status;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.ExchangeKeys;
+import gavel.protocol.ledger.SignedHeight;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.opening.OpenedChunk;
@@ -43,6 +44,7 @@ class OpenApiTest {
                             OpenedChunk.class,
                             Ended.class,
                             ExchangeKeys.class,
+                            SignedHeight.class,
                             OrderReply.class,
                             CertifiedCheckpoint.class,
                             Problem.Body.class),

@@ -147,6 +147,13 @@ public final class Replies {
     /** How many blocks the log has, counting every one that was committed before the request. */
     public record Height(long height) {}
 
+    /**
+     * What the ledger remembers of one signed order.
+     *
+     * @param superseded whether a later order on its topic has taken effect
+     */
+    public record Standing(boolean decided, boolean superseded) {}
+
     /** The latest that a process knows of, with or without a quorum. The log has at least that many blocks. */
     public record LatestCommit(Optional<Commit> commit) {}
 

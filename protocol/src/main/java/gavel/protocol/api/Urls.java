@@ -44,6 +44,7 @@ public final class Urls {
     public static final String EXCHANGE_KEYS = "/v1/exchange-keys";
     public static final String BLOCKS = "/v1/log/blocks";
     public static final String HEIGHT = "/v1/log/height";
+    public static final String SIGNED_HEIGHT = "/v1/log/signed-height";
     public static final String SUCCESSOR = "/v1/log/successor";
     public static final String HANDOVER = "/v1/log/handover";
     public static final String RULES = "/v1/log/rules";
@@ -67,6 +68,10 @@ public final class Urls {
 
     public static String placement(Object id) {
         return PLACEMENTS + "/" + id;
+    }
+
+    public static String order(Object subject) {
+        return ORDERS + "/" + subject;
     }
 
     public static String acceptance(Object cluster) {

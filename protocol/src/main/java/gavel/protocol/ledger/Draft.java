@@ -3,6 +3,9 @@ package gavel.protocol.ledger;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.crypto.tdh2.ThresholdKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Wire;
@@ -10,12 +13,34 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** An order that collects signatures, which takes no network. They all sign the same, so they can come in any order. */
-public record Draft(Digest cluster, long issuedNs, Order.Content content, List<Approval> approvals) {
+/**
+ * An order that collects signatures, which takes no network. They all sign the same, so they can come in any order.
+ *
+ * @param proof only for its signers. With a height that the log has yet to reach, the order would not lapse until then
+ */
+public record Draft(
+        Digest cluster, long issuedNs, Order.Content content, List<Approval> approvals, Optional<HeightProof> proof) {
     private static final Domain CONTENT = new Domain("order-content");
     private static final Domain APPROVED = new Domain("order-approval");
 
     public record Approval(VerifyingKey key, Signature signature) {}
+
+    /** It has the whole cluster, since an offline signer has no cluster file. */
+    public record HeightProof(Roster roster, ThresholdKey key, List<SignedHeight> heights) {
+        public HeightProof {
+            heights = List.copyOf(heights);
+        }
+
+        private boolean proves(Digest id, long height) {
+            Cluster cluster = new Cluster(roster, key);
+            long witnesses = heights.stream()
+                    .filter(it -> it.height() >= height && it.verify(cluster))
+                    .map(SignedHeight::validator)
+                    .distinct()
+                    .count();
+            return cluster.id().equals(id) && witnesses >= cluster.overlap();
+        }
+    }
 
     /** Only the first of each key's approvals is kept. */
     public Draft {
@@ -28,6 +53,20 @@ public record Draft(Digest cluster, long issuedNs, Order.Content content, List<A
                 .toList();
     }
 
+    public Draft(Digest cluster, long issuedNs, Order.Content content, List<Approval> approvals) {
+        this(cluster, issuedNs, content, approvals, Optional.empty());
+    }
+
+    public Draft provedBy(HeightProof heights) {
+        return new Draft(cluster, issuedNs, content, approvals, Optional.of(heights));
+    }
+
+    /** Whether an honest validator has seen the log reach its height. Sign no other draft that somebody else has written. */
+    public boolean isProved() {
+        return content instanceof Order.After after
+                && proof.filter(it -> it.proves(cluster, after.height())).isPresent();
+    }
+
     public Draft signedBy(SigningKey key) {
         return with(List.of(new Approval(key.verifyingKey(), key.sign(statement(cluster, issuedNs, digest())))));
     }
@@ -38,7 +77,8 @@ public record Draft(Digest cluster, long issuedNs, Order.Content content, List<A
                 cluster,
                 issuedNs,
                 content,
-                Stream.concat(approvals.stream(), more.stream()).toList());
+                Stream.concat(approvals.stream(), more.stream()).toList(),
+                proof);
     }
 
     /** False once anything in it has been edited since somebody signed. */

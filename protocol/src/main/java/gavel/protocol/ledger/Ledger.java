@@ -282,6 +282,11 @@ public final class Ledger {
         return orders.decided(order);
     }
 
+    /** Whether a later order on this one's topic has taken effect. It is empty unless this one is decided and remembered. */
+    public Optional<Boolean> isSuperseded(Digest order) {
+        return orders.isSuperseded(order);
+    }
+
     /** The date of the account's last readmission, even one that changed nothing, if that order is still remembered. */
     public Optional<Long> readmittedNs(String account) {
         return orders.decidedOn(new Instruction.Suspend(account, false).topic()).stream()

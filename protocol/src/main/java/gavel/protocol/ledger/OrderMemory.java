@@ -130,6 +130,15 @@ public final class OrderMemory {
                 .toList();
     }
 
+    Optional<Boolean> isSuperseded(Digest order) {
+        return Optional.ofNullable(byOrder.get(order))
+                .map(own -> Optional.ofNullable(topics.get(order)).stream()
+                        .flatMap(known -> decidedOn(known.topic()).stream())
+                        .filter(other -> other.height() > own.height())
+                        .map(Decided::outcome)
+                        .anyMatch(later -> !later.isRepeat() && !(later instanceof Outcome.Refused)));
+    }
+
     /** Call it before the order is remembered. */
     void noteTopic(Order order) {
         topics.put(
