@@ -56,6 +56,18 @@ class SentDraftsTest extends Market {
     }
 
     @Test
+    void theSecondOfTwoDraftedRevocationsLapses() throws IOException {
+        enrol("crossed");
+        String kept = newKey();
+        Path first = signed("exchange change-key crossed --revoke " + kept);
+        Path second = signed("exchange change-key crossed --revoke " + newKey());
+        ok("exchange send %s", first);
+
+        assertThat(failed("exchange send %s", second).err()).contains("A draft lapses");
+        assertThat(ok("exchange accounts --csv")).contains(kept);
+    }
+
+    @Test
     void nobodySignsAHeightThatTheLogHasNotReached() throws IOException {
         enrol("edited");
         Path draft = drafted("exchange change-key edited --planned " + newKey());

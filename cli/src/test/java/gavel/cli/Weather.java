@@ -74,6 +74,8 @@ final class Weather implements SocketWatcher {
         FULL,
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
+        /** Asked for the log's height, they fail. */
+        NO_HEIGHT,
         /** Only two of the four answer a question about an auction that names its id. */
         FEW_CONFIRM,
         /** They answer everything, and say that they hear no quorum. */
@@ -174,7 +176,8 @@ final class Weather implements SocketWatcher {
             lie(Digest.fromHex(read.group(1)), now().plus(Duration.ofDays(early ? 365 : -365)), request);
             return false;
         }
-        if (address.startsWith(Urls.ROLL) && !Collections.disjoint(faults, SPOILING_ROLLS)) {
+        if ((address.startsWith(Urls.ROLL) && !Collections.disjoint(faults, SPOILING_ROLLS))
+                || (address.startsWith(Urls.HEIGHT) && faults.contains(Fault.NO_HEIGHT))) {
             fail(request);
             return false;
         }

@@ -2,10 +2,8 @@ package gavel.client;
 
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
-import gavel.client.clock.Times;
 import gavel.client.exchange.ReserveSealing;
 import gavel.client.net.Call;
-import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
@@ -13,13 +11,11 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
-import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.ledger.Refusal;
@@ -30,29 +26,35 @@ import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Gives the exchange's orders under one of its keys. Each is safe to give again. {@link Orders} takes those that need several keys. Thread-safe. */
 public final class Exchange {
-    private static final int HEIGHT_PATIENCE_S = 2;
-
     private final Client client;
     private final Cluster cluster;
     private final Orders orders;
     private final SigningKey key;
+    private final Signing signing;
 
     Exchange(Client client, SigningKey key) {
+        this(client, key, Optional.empty());
+    }
+
+    private Exchange(Client client, SigningKey key, Optional<Path> undecided) {
         this.client = client;
         this.cluster = client.cluster();
         this.orders = client.orders();
         this.key = key;
+        this.signing = new Signing(client, key, new UndecidedOrders(cluster, key.verifyingKey(), undecided));
+    }
+
+    /** In an outage, an urgent order that one of these objects repeats is sent as it was first signed. A folder carries that over to later processes. */
+    public Exchange keepingOrdersIn(Path folder) {
+        return new Exchange(client, key, Optional.of(folder));
     }
 
     /**
@@ -102,44 +104,33 @@ public final class Exchange {
 
     /** Ends an auction without a result, if that is logged before its close entry. */
     public UrgentOrder cancel(Digest auction, String reason) {
-        return cancel(new Instruction.Cancel(auction, reason));
+        return signing.urgently(new Instruction.Cancel(auction, reason));
     }
 
     /** The same for one that is to be listed again with this close. Its lots keep their room until then. */
     public UrgentOrder cancel(AuctionInfo auction, String reason, long newCloseNs) {
-        return cancel(new Instruction.Cancel(auction.id(), Optional.of(newCloseNs), reason));
-    }
-
-    private UrgentOrder cancel(Instruction.Cancel cancel) {
-        // Its date is compared with no close, so it need not wait for the validators' clocks.
-        return urgently(
-                cancel, client.clock().dateNs().completeOnTimeout(Times.nowNs(), HEIGHT_PATIENCE_S, TimeUnit.SECONDS));
+        return signing.urgently(new Instruction.Cancel(auction.id(), Optional.of(newCloseNs), reason));
     }
 
     /** Takes the lots at these positions out of an auction, if that is signed before its close and logged before its cuts. */
     public UrgentOrder withdrawLots(Digest auction, Collection<Integer> lots) {
-        return urgently(new Instruction.WithdrawLots(
+        return signing.urgently(new Instruction.WithdrawLots(
                 auction, lots.stream().distinct().sorted().toList()));
     }
 
     /** Changes what divisible lots offer, under the same conditions. All bids stand. */
     public UrgentOrder amend(Digest auction, Collection<Capacity.Level> lots) {
-        return urgently(new Instruction.Amend(auction, Capacity.Level.merge(List.of(), lots)));
+        return signing.urgently(new Instruction.Amend(auction, Capacity.Level.merge(List.of(), lots)));
     }
 
     /** Bars an account, also from the open auctions that its {@link Outcome.Barred} says it reached. */
     public UrgentOrder suspend(String account) {
-        return urgently(new Instruction.Suspend(account, true));
+        return signing.urgently(new Instruction.Suspend(account, true));
     }
 
-    /** Ends a suspension for later auctions. It is dated by the validators' clocks, so that any machine can tell what came after it. */
+    /** Ends a suspension for later auctions. */
     public CompletableFuture<Outcome> readmit(String account) {
-        Instruction readmit = new Instruction.Suspend(account, false);
-        return Futures.then(
-                orders.height(),
-                height -> Futures.then(
-                        client.clock().dateNs(),
-                        nowNs -> orders.send(Order.sign(cluster, key, nowNs, new Order.After(height, readmit)))));
+        return order(new Instruction.Suspend(account, false));
     }
 
     /** The date of the last one. It is empty if the ledger remembers none. */
@@ -154,89 +145,12 @@ public final class Exchange {
      * {@link Outcome.Crossed} the account has no key until this is called again.
      */
     public UrgentOrder revoke(String account, VerifyingKey replacement) {
-        Instruction revoke = new Instruction.Revoke(account, replacement);
-        UrgentOrder sent = urgently(revoke);
-        return new UrgentOrder(Futures.then(sent.outcome(), outcome -> madeFinal(revoke, outcome)), sent.holders());
-    }
-
-    /**
-     * An earlier revocation may still wait somewhere, and would cross this one. A repeat overtakes it, or is refused if it
-     * has come in between.
-     */
-    private CompletableFuture<Outcome> madeFinal(Instruction revoke, Outcome outcome) {
-        return outcome instanceof Outcome.Barred barred && !barred.repeated()
-                ? Futures.map(order(revoke), repeat -> repeat instanceof Outcome.Refused ? repeat : outcome)
-                : CompletableFuture.completedFuture(outcome);
+        return signing.urgently(new Instruction.Revoke(account, replacement));
     }
 
     /** Ends a key that the root has granted, ahead of that key's orders. The root signs this, or the key itself. */
     public UrgentOrder revokeKey(String name) {
-        return urgently(new Instruction.RevokeKey(name));
-    }
-
-    /** Gives the order to every validator, so that they hold it even while they lack a quorum. */
-    private UrgentOrder urgently(Instruction instruction) {
-        return urgently(instruction, client.clock().dateNs());
-    }
-
-    private UrgentOrder urgently(Instruction instruction, CompletableFuture<Long> dated) {
-        CompletableFuture<Order> signed = Futures.then(
-                heightWithOrWithoutQuorum(),
-                height -> Futures.map(
-                        dated, nowNs -> Order.sign(cluster, key, nowNs, new Order.After(height, instruction))));
-        UrgentOrder sent = new UrgentOrder(
-                Futures.then(signed.copy(), orders::send),
-                Futures.then(signed.copy(), orders::holders)
-                        .completeOnTimeout(
-                                new UrgentOrder.Holders(0, 0),
-                                2 * HEIGHT_PATIENCE_S + Orders.HOLDER_PATIENCE_S,
-                                TimeUnit.SECONDS));
-        var _ = CompletableFuture.allOf(sent.outcome(), sent.holders()).whenComplete((_, _) -> {
-            signed.cancel(false);
-            dated.cancel(false);
-        });
-        return sent;
-    }
-
-    private CompletableFuture<Long> heightWithOrWithoutQuorum() {
-        CompletableFuture<Long> proved = provedHeight();
-
-        CompletableFuture<Long> either = orders.heightOrFailure()
-                .orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS)
-                .exceptionallyCompose(_ -> proved);
-        var _ = either.whenComplete((_, _) -> proved.cancel(false));
-        return either;
-    }
-
-    /**
-     * The highest that a validator in reach can prove, or that of the first to come back. A liar cannot raise it. If it
-     * is too low, those who know better do not say that they hold the order.
-     */
-    private CompletableFuture<Long> provedHeight() {
-        Call call = Call.get(Urls.CANCELLATIONS);
-        Function<Reply, Long> read = reply -> reply.as(Replies.LatestCommit.class)
-                .commit()
-                .map(commit -> Reader.verified(commit, commit.verify(cluster)).height())
-                .orElse(0L);
-        return Futures.then(
-                orders.askEach(client.withPass(call, key), read, HEIGHT_PATIENCE_S),
-                heights -> heights.isEmpty()
-                        ? firstToAnswer(call, read)
-                        : CompletableFuture.completedFuture(Collections.max(heights)));
-    }
-
-    /** An outage may outlast a pass. */
-    private <T> CompletableFuture<T> firstToAnswer(Call call, Function<Reply, T> read) {
-        return Futures.orElse(
-                client.withPass(
-                                call,
-                                key,
-                                shown -> new Inquiry<>(client, 0, shown, read)
-                                        .patiently()
-                                        .proven())
-                        .orTimeout(Pass.LIFE.toSeconds() / 2, TimeUnit.SECONDS),
-                TimeoutException.class::isInstance,
-                () -> firstToAnswer(call, read));
+        return signing.urgently(new Instruction.RevokeKey(name));
     }
 
     /**
@@ -296,18 +210,7 @@ public final class Exchange {
      * that validators already hold is logged first.
      */
     public CompletableFuture<Outcome> order(Instruction instruction) {
-        return Futures.then(
-                orders.height(),
-                height -> Futures.then(
-                        dateNs(),
-                        nowNs -> orders.send(Order.sign(cluster, key, nowNs, new Order.After(height, instruction)))));
-    }
-
-    /** A granted key's order gets no vote while it is dated ahead of the validators' clocks. */
-    private CompletableFuture<Long> dateNs() {
-        return key.verifyingKey().equals(cluster.roster().exchange())
-                ? CompletableFuture.completedFuture(Times.nowNs())
-                : client.clock().dateNs();
+        return signing.withQuorum(instruction);
     }
 
     /**

@@ -14,13 +14,19 @@ import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.log.OrderReply;
+import gavel.protocol.market.Capacity;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,7 +70,7 @@ class ExchangeTest extends OnScriptedCluster {
         Replies.LatestCommit forged = new Replies.LatestCommit(Optional.of(servers.commit(1_000, LIARS)));
         Replies.LatestCommit sound = new Replies.LatestCommit(Optional.of(servers.commit(40, ScriptedCluster.QUORUM)));
         cancel(asked -> asked.reply(asked.validator() <= LIARS ? forged : sound));
-        assertThat(signed()).isEqualTo(new Order.After(40, CANCEL));
+        assertThat(signed()).isEqualTo(new Order.AtLeast(40, CANCEL));
     }
 
     @Test
@@ -78,7 +84,7 @@ class ExchangeTest extends OnScriptedCluster {
                 asked.reply(sound);
             }
         });
-        assertThat(signed()).isEqualTo(new Order.After(40, CANCEL));
+        assertThat(signed()).isEqualTo(new Order.AtLeast(40, CANCEL));
     }
 
     @ParameterizedTest
@@ -109,6 +115,43 @@ class ExchangeTest extends OnScriptedCluster {
         });
         assertThat(sent().issuedNs())
                 .isCloseTo(Times.nowNs(), within(Duration.ofMinutes(10).toNanos()));
+    }
+
+    @Test
+    void inAnOutageARepeatIsTheSameOrderUntilAnotherComesBetween(@TempDir Path folder) {
+        AtomicBoolean undone = new AtomicBoolean();
+        servers.script = asked -> {
+            switch (asked.path()) {
+                case Urls.STATUS -> asked.reply(status(0));
+                case Urls.CANCELLATIONS ->
+                    asked.reply(
+                            asked.body().length == 0
+                                    ? new Replies.LatestCommit(Optional.empty())
+                                    : new Replies.Holding(!undone.get()));
+                default -> asked.fail(503, "it hears no quorum");
+            }
+        };
+        Exchange running = network.client().exchange(servers.exchange);
+        assertThat(IntStream.range(0, 2).map(_ -> amend(running, 20))).containsExactly(1, 1);
+
+        IntUnaryOperator inANewProcess =
+                mw -> amend(network.client().exchange(servers.exchange).keepingOrdersIn(folder), mw);
+        assertThat(IntStream.of(30, 30, 40, 30).map(inANewProcess)).containsExactly(2, 2, 3, 4);
+
+        undone.set(true);
+        assertThat(inANewProcess.applyAsInt(30)).isEqualTo(5);
+    }
+
+    /** Returns how many different orders the validators have been asked to hold. */
+    private int amend(Exchange exchange, int mw) {
+        UrgentOrder order = exchange.amend(Digest.ZERO, List.of(new Capacity.Level(0, mw)));
+        order.holders().join();
+        order.outcome().cancel(false);
+        return (int) servers.heard.stream()
+                .filter(asked -> asked.path().equals(Urls.CANCELLATIONS) && asked.body().length > 0)
+                .map(asked -> Wire.decode(Order.class, asked.body()).subject())
+                .distinct()
+                .count();
     }
 
     private Status status(long aheadNs) {
@@ -151,6 +194,8 @@ class ExchangeTest extends OnScriptedCluster {
         servers.script = asked -> {
             if (asked.path().equals(Urls.HEIGHT)) {
                 height.answer(asked);
+            } else if (asked.path().equals(Urls.STATUS)) {
+                asked.reply(status(0));
             } else {
                 asked.reply(new OrderReply(unproved, Optional.empty()));
             }

@@ -358,7 +358,7 @@ final class AuctionOrders {
             AddedLots.objection(client, all, old, listing.lots().size()).ifPresent(why -> {
                 throw refusal(client, why);
             });
-            if (cancel(client, old, client.exchange(key()).cancel(old, reason, listing.closeNs()))) {
+            if (cancel(client, old, exchange(client).cancel(old, reason, listing.closeNs()))) {
                 note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
             }
         }
@@ -429,9 +429,7 @@ final class AuctionOrders {
                 refuseARepeatForANamesake(client, auction);
             }
             return conclude(
-                    client,
-                    cancel(client, auction, client.exchange(key()).cancel(auction.id(), reason)),
-                    auction.name());
+                    client, cancel(client, auction, exchange(client).cancel(auction.id(), reason)), auction.name());
         }
 
         /** Validators that are too few to say which auction has a name still take a cancellation. */

@@ -48,7 +48,7 @@ final class BarOrders {
         @Override
         protected Exit run(Client client) {
             Exit exit = report(
-                    logged(() -> client.exchange(key()).readmit(account)),
+                    logged(() -> exchange(client).readmit(account)),
                     account + " may bid in later auctions. It stays barred from those that the suspension reached.",
                     account + " was not suspended.");
             FirstAttempt.forget(Barring.attemptFile(this, account, "suspend"), this::note);

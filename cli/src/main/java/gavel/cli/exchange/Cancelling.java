@@ -30,7 +30,7 @@ abstract class Cancelling extends UrgentAction {
     /** The same for an auction that too few validators could be asked about. */
     final boolean cancelUnseen(Client client, Digest auction, String reason) {
         boolean changed =
-                cancel(client, auction.toString(), false, client.exchange(key()).cancel(auction, reason));
+                cancel(client, auction.toString(), false, exchange(client).cancel(auction, reason));
         cancelled = Futures.await(client.reader().auction(auction.toString()));
         return changed;
     }

@@ -65,7 +65,7 @@ final class CapacityOrders {
             List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));
             boolean inTime = changed(decided(
                     client.cluster(),
-                    client.exchange(key()).amend(id, levels),
+                    exchange(client).amend(id, levels),
                     holders -> "no quorum has logged the order yet. "
                             + prospectsAtTheClose(
                                     client.cluster(),

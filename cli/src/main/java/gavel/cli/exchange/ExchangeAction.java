@@ -46,6 +46,10 @@ abstract class ExchangeAction extends ClusterAction {
         return KeyFile.read(keyFile);
     }
 
+    final Exchange exchange(Client client) {
+        return client.exchange(key()).keepingOrdersIn(unconfirmed());
+    }
+
     final Path keyFile() {
         return keyFile;
     }
@@ -85,7 +89,7 @@ abstract class ExchangeAction extends ClusterAction {
 
     /** Gives one order, and prints {@code done}, or {@code repeated} if it changed nothing. */
     final Exit order(Client client, Instruction instruction, String done, String repeated) {
-        return report(logged(() -> client.exchange(key()).order(instruction)), done, repeated);
+        return report(logged(() -> exchange(client).order(instruction)), done, repeated);
     }
 
     /** A cluster that has handed over still answers, but what it says is no longer the present. */
@@ -158,8 +162,7 @@ abstract class ExchangeAction extends ClusterAction {
      */
     final void endEarlierAttempts(Client client, String why, Supplier<Stream<Instruction.Drop>> drops) {
         try {
-            drops.get()
-                    .forEachOrdered(drop -> Futures.await(client.exchange(key()).order(drop)));
+            drops.get().forEachOrdered(drop -> Futures.await(exchange(client).order(drop)));
         } catch (ClusterException e) {
             throw new Failure(
                     Exit.UNAVAILABLE,

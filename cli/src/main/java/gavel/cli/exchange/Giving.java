@@ -59,7 +59,7 @@ record Giving(UrgentAction command, Client client, Optional<Path> draftFile, Opt
     }
 
     Exchange exchange() {
-        return client.exchange(command.key());
+        return command.exchange(client);
     }
 
     /** Prints {@code done}, or {@code repeated} if it changed nothing. */

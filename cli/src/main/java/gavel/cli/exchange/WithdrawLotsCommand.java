@@ -54,7 +54,7 @@ final class WithdrawLotsCommand extends UrgentAction {
         positions.addAll(find(listing, "border", borders, lot -> lot.product().flatMap(Product::border)));
         Outcome outcome = decided(
                 client.cluster(),
-                client.exchange(key()).withdrawLots(id, positions),
+                exchange(client).withdrawLots(id, positions),
                 holders -> "no quorum has logged the order yet. "
                         + prospectsAtTheClose(
                                 client.cluster(),
