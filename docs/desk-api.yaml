@@ -182,7 +182,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     auction: {name: auction, in: path, required: true, description: The auction's id., schema: {$ref: "#/components/schemas/Digest"}}
-    given: {name: Gavel-Given, in: header, description: This machine's time when the call was made. A call that is held up then overrides nothing that was said meanwhile., schema: {$ref: "#/components/schemas/Time"}}
+    given: {name: Gavel-Given, in: header, description: "When the call was made, by the desk's clock, which every answer gives as `Gavel-Time`. Count from that by your own. A call that is held up then overrides nothing that was said meanwhile, and after 5 s it is always refused as `overtaken`.", schema: {$ref: "#/components/schemas/Time"}}
     kind: {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     ticket: {name: ticket, in: path, required: true, schema: {type: string}}
     name: {name: name, in: query, description: What error messages call the file., schema: {type: string}}

@@ -15,7 +15,7 @@ import pytest
 import yaml
 
 import gavel_desk
-from gavel_desk import BadInput, Cancelled, Declined, Desk, NeedsAttention, Overtaken, Unconfirmed
+from gavel_desk import BadInput, Cancelled, Declined, Desk, NeedsAttention, Unconfirmed
 
 BOOK = [
     {"lot": "first", "amount": Decimal("9"), "quantity": 81, "reference": "süd"},
@@ -57,17 +57,17 @@ def test_a_user_sets_the_book_of_its_border_and_nothing_else(market, desk, addre
     market.gavel("exchange cancel firm --reason Done")
 
 
-def test_a_call_that_arrives_behind_a_later_one_is_no_bad_input(market, desk, monkeypatch):
-    auction = desk.auction(market.list("overtaken"))
-    earlier_ns = time.time_ns()
+@pytest.mark.parametrize("ahead_s", [-30, 30])
+def test_the_callers_clock_does_not_matter(market, desk, monkeypatch, ahead_s):
+    name = f"clock{ahead_s}"
+    auction = desk.auction(market.list(name))
+    true_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: true_ns() + ahead_s * 10**9)
     auction.put([{"lot": "cable", "amount": 50}])
-    with monkeypatch.context() as held_up:
-        held_up.setattr(time, "time_ns", lambda: earlier_ns - 2_000_000_000)
-        with pytest.raises(Overtaken):
-            auction.put([{"lot": "cable", "amount": 60}])
-    assert standing(auction) == {"cable 50.00 None "}
+    auction.put([{"lot": "cable", "amount": 60}])
+    assert standing(auction) == {"cable 60.00 None "}
     auction.withdraw_all()
-    market.gavel("exchange cancel overtaken --reason Done")
+    market.gavel(f"exchange cancel {name} --reason Done")
 
 
 def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):

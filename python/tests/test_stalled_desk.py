@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from gavel_desk import Declined, Desk, Unconfirmed
+from gavel_desk import Desk, Overtaken, Unconfirmed
 
 EARLIER = [{"lot": "cable", "amount": "190.00"}]
 LATER = [{"lot": "cable", "amount": 50}]
@@ -64,15 +64,16 @@ def test_a_call_whose_caller_has_hung_up_is_dropped(market, desk, standby):
         assert [bid.amount for bid in book_once_set(stalled)] == [50]
 
 
-def test_a_book_that_still_waits_overrides_no_later_one(market, desk, standby):
+def test_an_instruction_that_still_waits_overrides_no_later_one(market, desk, standby):
     process, address = standby
     name = market.list("held-up")
     auction, stalled = desk.auction(name), Desk(address).auction(name)
-    with ThreadPoolExecutor() as threads:
-        with stopped(process):
-            earlier = threads.submit(stalled.set_book, EARLIER)
-            time.sleep(1)
-            auction.set_book(LATER)
-        with pytest.raises(Declined, match="give it again"):
-            earlier.result()
-    assert [bid.amount for bid in auction.book()] == [50]
+    for instruct, held_up_s in [(stalled.set_book, 1), (stalled.put, 1), (stalled.put, 6)]:
+        with ThreadPoolExecutor() as threads:
+            with stopped(process):
+                earlier = threads.submit(instruct, EARLIER)
+                time.sleep(held_up_s)
+                auction.set_book(LATER)
+            with pytest.raises(Overtaken, match="give it again"):
+                earlier.result()
+        assert [bid.amount for bid in auction.book()] == [50]

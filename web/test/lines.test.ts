@@ -412,6 +412,32 @@ test("an entry that an old reading has dated goes only once a new one bears the 
   }
 });
 
+test("a misdated entry leaves no false date to what is sealed next", async (t) => {
+  const machine = machineAt(t, 0);
+  t.mock.method(Delivery.prototype, "start", () => undefined);
+  for (const isBook of [false, true]) {
+    Object.assign(machine, { wallMs: 0, stopwatchMs: 0 });
+    let timeMs = NOW_MS;
+    const client = playing(() => ({ timeMs }));
+    const sealer = sealerWith(await client.clock());
+    Object.assign(machine, { wallMs: 55_000, stopwatchMs: 55_000 });
+    timeMs += 50_000;
+    const row = { ...DRAFT, line: 1 };
+    const misdated = isBook ? (sealer.book([row]).members[0] as gavel.Entry) : sealer.bid(row);
+    assert.deepEqual(await client.place(misdated), { type: "refused", reason: "misdated" });
+
+    const again = [
+      sealer.bid(row),
+      sealer.bid({ ...DRAFT, line: undefined, replaces: misdated }),
+      sealer.book([row]).commit,
+    ];
+    assert.deepEqual(
+      again.map((entry) => headerOf(entry).revision - (timeMs - EPOCH_MS)),
+      [0, 1, 2],
+    );
+  }
+});
+
 test("a saved copy of such an entry is checked by whichever client places it", async (t) => {
   const machine = machineAt(t, 0);
   const started = t.mock.method(Delivery.prototype, "start", () => undefined);

@@ -3,6 +3,7 @@
 import hmac
 import secrets
 import socket
+import time
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -25,23 +26,22 @@ class Connection:
         self._token = url.fragment
 
     def get(self, path: str, within: float = float("inf")) -> Any:
-        return self._call("GET", path, None, {}, min(within, self._timeout), Unavailable, DeskError)
+        return self._call("GET", path, None, min(within, self._timeout), Unavailable, DeskError)
 
-    def post(self, path: str, body: object, given_ns: int) -> Any:
-        return self._call("POST", path, body, {"gavel-given": str(given_ns)}, self._timeout, Unconfirmed, Unconfirmed)
+    def post(self, path: str, body: object) -> Any:
+        return self._call("POST", path, body, self._timeout, Unconfirmed, Unconfirmed)
 
     def _call(
         self,
         method: str,
         path: str,
         body: object,
-        headers: dict[str, str],
         timeout: float,
         if_silent: type[DeskError],
         if_broken: type[DeskError],
     ) -> Any:
         try:
-            reply = self._send(method, path, body, headers, timeout)
+            reply = self._send(method, path, body, timeout)
         except httpx.ConnectError as error:
             raise Declined("the desk is not running: start 'gavel desk', and use the address that it prints") from error
         except httpx.HTTPError as error:
@@ -57,20 +57,25 @@ class Connection:
         remedy = f"\nIf you mean it, pass allow={answer['slips']}" if answer.get("slips") else ""
         raise _DECLINED.get(reply.status_code, if_broken)(answer["detail"] + remedy)
 
-    def _send(self, method: str, path: str, body: object, headers: dict[str, str], timeout: float) -> httpx.Response:
+    def _send(self, method: str, path: str, body: object, timeout: float) -> httpx.Response:
         """Any user can take the port of a desk that has stopped, so each call's connection must first prove itself."""
+        began_ns = time.time_ns()
         # There is no TLS, and loading the roots to verify it would take longer than the call.
         with httpx.Client(base_url=self._api, timeout=timeout, trust_env=False, verify=False) as http:
             challenge = secrets.token_hex(16)
             proof = hmac.new(self._token.encode(), challenge.encode(), "sha256").hexdigest()
             user = self._token.rpartition("~")[0]
             asked = {"challenge": challenge} | ({"user": user} if user else {})
-            if proof not in http.get("proof", params=asked, extensions={"trace": _send_at_once}).text:
+            shown = http.get("proof", params=asked, extensions={"trace": _send_at_once})
+            if proof not in shown.text:
                 raise Declined(
                     "no desk has this address. Use the one that 'gavel desk' printed: it is new at every start,"
                     " and ends if its user is removed"
                 )
-            headers = headers | {"authorization": f"Bearer {self._token}"}
+            headers = {"authorization": f"Bearer {self._token}"}
+            if desk_ns := shown.headers.get("gavel-time"):
+                # By the desk's clock, so that it can tell a call that was held up, whatever this machine's clock says.
+                headers["gavel-given"] = str(int(desk_ns) - (time.time_ns() - began_ns))
             return http.request(method, path, json=body, headers=headers, extensions={"trace": _refuse_to_connect})
 
 

@@ -92,11 +92,10 @@ class Auction:
         With `borders` it sets only the bids on those, and leaves all others alone.
         `allow` names the kinds of slip that are meant.
         """
-        given_ns = time.time_ns()
         body: dict[str, object] = {"rows": self._encode(rows)}
         if borders is not None:
             body["borders"] = [borders] if isinstance(borders, str) else list(borders)
-        answer = self._instruct("book", body, allow, given_ns)
+        answer = self._instruct("book", body, allow)
         _require_confirmed(answer["verdict"], answer.get("reasons", []))
         counts = {count: answer[count] for count in ("placed", "changed", "withdrawn", "unchanged")}
         return Booked(commit=answer.get("commit"), notes=answer.get("notes", []), **counts)
@@ -106,17 +105,15 @@ class Auction:
 
         It returns once every row has a verified receipt. Only `book` says what stands.
         """
-        given_ns = time.time_ns()
-        return self._put({"bids": self._encode(rows)}, allow, given_ns)
+        return self._put({"bids": self._encode(rows)}, allow)
 
     def put_book(self, rows: Rows, *, allow: Collection[Slip] = ()) -> Saved:
         """Sets the book as `set_book` does, but returns with its receipt and reads no bids."""
-        given_ns = time.time_ns()
-        return self._put({"bids": self._encode(rows), "book": True}, allow, given_ns)
+        return self._put({"bids": self._encode(rows), "book": True}, allow)
 
     def withdraw(self, lot: str, *lines: int | str) -> Saved:
         """Withdraws these lines of the lot, or with none all of its bids. Like `put`, it reads no bids."""
-        return self._put({"withdrawals": encode_lines(lot, lines)}, (), time.time_ns())
+        return self._put({"withdrawals": encode_lines(lot, lines)}, ())
 
     def withdraw_all(self) -> Booked:
         """Sets the empty book."""
@@ -158,8 +155,8 @@ class Auction:
     def _encode(self, rows: Rows) -> list[dict[str, object]]:
         return encode(rows, lambda lot: self._deliveries.get(lot), self._takes_deposits)
 
-    def _put(self, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Saved:
-        answer = self._instruct("put", body, allow, given_ns)
+    def _put(self, body: dict[str, object], allow: Collection[Slip]) -> Saved:
+        answer = self._instruct("put", body, allow)
         if any(row["verdict"] in ("refused", "waiting") for row in answer["rows"]):
             self._look_for_cancellation()
         whys = (f"{row['lot'] or 'the book'}: {row['why']}" for row in answer["rows"] if "why" in row)
@@ -167,7 +164,7 @@ class Auction:
         funds_as_of = _time(answer["fundsAsOfNs"]) if "fundsAsOfNs" in answer else None
         return Saved([row["slot"] for row in answer["rows"]], _time(answer["overridesBeforeNs"]), funds_as_of)
 
-    def _instruct(self, path: str, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Any:
+    def _instruct(self, path: str, body: dict[str, object], allow: Collection[Slip]) -> Any:
         if self._has_namesake:
             raise BadInput(
                 f"this could repeat bids for an earlier {self.name}. For the latest, use desk.auction({self.id!r})"
@@ -175,7 +172,7 @@ class Auction:
         if not set(allow) <= set(get_args(Slip)):
             raise BadInput(f"nothing was sent: allow is a list that may have {get_args(Slip)}, not {allow!r}")
         try:
-            return self._connection.post(self._path + path, body | {"allow": list(allow)}, given_ns)
+            return self._connection.post(self._path + path, body | {"allow": list(allow)})
         except Declined:
             self._look_for_cancellation()
             raise

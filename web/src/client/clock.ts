@@ -50,6 +50,7 @@ interface Reading {
 export class Clock {
   private last: Reading | undefined;
   private renewal: Promise<void> | undefined;
+  private readonly verdicts = new WeakMap<Unchecked, boolean>();
 
   /** @param ask gives a quorum's clocks */
   constructor(
@@ -83,13 +84,24 @@ export class Clock {
   }
 
   /** Whether a later reading bears that time out. It throws if no quorum gives one. */
-  async bearsOut({ machineMs, leastMs, mostMs }: Unchecked): Promise<boolean> {
-    const thenMs = machineMs - STARTED_MS;
-    const sinceMs = Math.min(thenMs, performance.now()) - STEP_MS;
-    while (!this.last || this.last.beganMs < sinceMs) {
+  async bearsOut(unchecked: Unchecked): Promise<boolean> {
+    const askedMs = performance.now();
+    while (this.verdict(unchecked, askedMs) === undefined) {
       await this.renew();
     }
-    return Math.max(leastMs - thenMs - this.last.mostMs, thenMs + this.last.leastMs - mostMs) <= ASTRAY_MS;
+    return this.verdict(unchecked) === true;
+  }
+
+  /** The same without asking. It is undefined until there is such a reading, and then never changes. */
+  verdict(unchecked: Unchecked, askedMs = performance.now()): boolean | undefined {
+    const { machineMs, leastMs, mostMs } = unchecked;
+    const { last } = this;
+    const thenMs = machineMs - STARTED_MS;
+    if (!this.verdicts.has(unchecked) && last && last.beganMs >= Math.min(thenMs, askedMs) - STEP_MS) {
+      const strayMs = Math.max(leastMs - thenMs - last.mostMs, thenMs + last.leastMs - mostMs);
+      this.verdicts.set(unchecked, strayMs <= ASTRAY_MS);
+    }
+    return this.verdicts.get(unchecked);
   }
 
   /** The time for polls, where this machine's time will do until there is a reading. */

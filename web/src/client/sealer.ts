@@ -28,7 +28,7 @@ import { Chain, Links, masked } from "./links.ts";
 import { placements } from "./placement.ts";
 import { Digest, EntryQuestion, type Listing, type QuestionBody } from "./records.ts";
 import { newQuestion, type RollQuestion } from "./roll.ts";
-import { type At, Seen } from "./seen.ts";
+import { type At, type Seen, Sightings } from "./seen.ts";
 import { type SealedSet, slotsHash } from "./sets.ts";
 import { SigningKey } from "./signing.ts";
 import { flawOf, isSoldByTheMegawatt, knownListing, takesDeposits } from "./terms.ts";
@@ -113,7 +113,7 @@ export class Sealer {
   readonly #readers: Uint8Array[];
   readonly #links = { readable: new Links(), writeOnly: new Links() };
   private readonly envelopes: Envelopes;
-  private readonly seen = new Seen();
+  private readonly sightings = new Sightings((unchecked) => this.clock?.verdict?.(unchecked));
   /** The lines of the undated bids that it has seen in a listing from before 6.0.0. No sweep ends those. */
   private readonly undated = new Map<string, At>();
   private terms: Listing | undefined;
@@ -129,7 +129,7 @@ export class Sealer {
     readonly auction: Hex,
     private readonly account: string,
     seeds: Uint8Array | [Uint8Array, ...Uint8Array[]],
-    private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "unchecked">>,
+    private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "unchecked" | "verdict">>,
   ) {
     const [seed, ...newer] = Array.isArray(seeds) ? seeds : [seeds];
     const readerWith = (other: Uint8Array) =>
@@ -304,10 +304,11 @@ export class Sealer {
   see(entry: Entry): Header {
     check(entry.auction === this.auction, "to change a bid, pass an entry of this auction, not its slot");
     const header = headerOf(entry);
+    const unchecked = entry.unchecked ?? dateChecks.get(entry.bytes);
     if (!commitOf(entry)) {
-      this.seen.note(header);
+      this.sightings.add((seen) => seen.note(header), unchecked);
     } else if (header.sweeps) {
-      this.seen.noteBook(header.revision);
+      this.sightings.add((seen) => seen.noteBook(header.revision), unchecked);
     }
     if (header.revision === 0) {
       this.undated.set(lineId(header), { lot: header.lot, line: header.line });
@@ -373,6 +374,10 @@ export class Sealer {
     return { ...question, signed: { key: this.key, signature: bytesToHex(signature) }, mostEntries };
   }
 
+  private get seen(): Seen {
+    return this.sightings.seen;
+  }
+
   private get listing(): Listing {
     this.terms ??= knownListing(this.auction);
     check(this.terms !== undefined, "a bid is checked against its listing: await client.listing(id) first");
@@ -413,7 +418,7 @@ export class Sealer {
     const header = datedHeader({ ...value, depositCents, key: this.key, revision });
     // One r with two amounts would show their difference, so the salt covers the amount in case `random` repeats itself.
     header.set(hexToBytes(this.secret("entry-salt", header, random(32), plaintext).slice(0, 16)), SALT_AT);
-    this.seen.note({ ...value, revision });
+    this.sightings.add((seen) => seen.note({ ...value, revision }), this.clock?.unchecked?.());
     return header;
   }
 

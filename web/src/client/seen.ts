@@ -1,3 +1,4 @@
+import type { Unchecked } from "./clock.ts";
 import type { Hex } from "./codec.ts";
 import { type Header, type Line, NO_MARK } from "./entry.ts";
 import { lineId } from "./lines.ts";
@@ -63,7 +64,46 @@ export class Seen {
     return last && this.bidOn(last)?.mark === mark ? last : undefined;
   }
 
+  copy(): Seen {
+    return Object.assign(new Seen(), structuredClone({ ...this }));
+  }
+
   private sweptAt(lot: number): number {
     return Math.max(this.sweeps.get(lot) ?? 0, this.book);
+  }
+}
+
+type Note = (seen: Seen) => void;
+
+/** A `Seen` that forgets the entries whose dates prove false. Those are never sent, and nothing must be dated above them. */
+export class Sightings {
+  private readonly sure = new Seen();
+  private all = new Seen();
+  private doubts: { note: Note; unchecked: Unchecked }[] = [];
+
+  constructor(private readonly verdict: (unchecked: Unchecked) => boolean | undefined) {}
+
+  add(note: Note, unchecked: Unchecked | undefined): void {
+    note(this.all);
+    if (unchecked) {
+      this.doubts.push({ note, unchecked });
+    } else {
+      note(this.sure);
+    }
+  }
+
+  get seen(): Seen {
+    const [oldest] = this.doubts;
+    if (oldest && this.verdict(oldest.unchecked) !== undefined) {
+      const kept = this.doubts.filter(({ unchecked }) => this.verdict(unchecked) !== false);
+      if (kept.length < this.doubts.length) {
+        this.all = this.sure.copy();
+      }
+      this.doubts = [];
+      for (const { note, unchecked } of kept) {
+        this.add(note, this.verdict(unchecked) ? undefined : unchecked);
+      }
+    }
+    return this.all;
   }
 }

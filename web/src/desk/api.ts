@@ -257,10 +257,25 @@ type Watcher = (progress: Progress, error?: Unreachable) => void;
 
 const pause = (ms: number) => new Promise((resume) => setTimeout(resume, ms));
 
+/** How far the desk's clock is ahead of this machine's at least. A call says by the desk's clock when it was made. */
+let deskAheadMs: number | undefined;
+
+const given = () => (deskAheadMs === undefined ? undefined : { "gavel-given": `${Date.now() + deskAheadMs}000000` });
+
+/** A slow answer makes the desk's clock seem behind, so what was known stays as far as the answer allows. */
+function hearTime(reply: Response, askedMs: number) {
+  const deskMs = Number(reply.headers.get("gavel-time")?.slice(0, -6));
+  if (deskMs) {
+    const leastMs = deskMs - Date.now();
+    deskAheadMs = Math.max(leastMs, Math.min(deskAheadMs ?? leastMs, deskMs - askedMs));
+  }
+}
+
 async function ask(path: string, body?: object) {
+  const askedMs = Date.now();
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${pass()}`, prefer: "respond-async", "gavel-given": `${Date.now()}000000` },
+    headers: { authorization: `Bearer ${pass()}`, prefer: "respond-async", ...given() },
     body:
       body &&
       (await encryptRequest(
@@ -271,6 +286,7 @@ async function ask(path: string, body?: object) {
       cause,
     });
   });
+  hearTime(reply, askedMs);
   const answer = await decryptAnswer(await reply.arrayBuffer()).then(JSON.parse, (cause) => {
     throw new Unreachable(
       "Open the whole address that 'gavel desk' printed. It is new at every start, and ends if its user is removed.",

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Weather.Fault;
-import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Arrival;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.BookNotSet;
@@ -77,11 +77,11 @@ class ChangedTermsTest {
     void aChangeThatIsOnItsWayDoesNotFollowAPostponement() throws IOException {
         Player player = withABid("tide");
         Path other = player.bareKey(player.home);
-        Moment now = Moment.now();
+        Arrival arrival = AccountFolder.open(player.home).arrive();
         Caller justAfterItsRead = new Caller() {
             @Override
-            public Moment given() {
-                return now;
+            public Arrival arrival() {
+                return arrival;
             }
 
             @Override

@@ -337,7 +337,9 @@ class RunningProgramTest {
     }
 
     private Bids bidsGiven(Supplier<Moment> given) {
-        return new Trader(venue.newClient(), AccountFolder.open(player.home), given).bids(player.auction());
+        AccountFolder folder = AccountFolder.open(player.home);
+        return new Trader(venue.newClient(), folder, () -> folder.arrive(given.get(), Duration.ZERO))
+                .bids(player.auction());
     }
 
     private static Supplier<Moment> byAClockAhead(Duration ahead) {

@@ -7,6 +7,7 @@ import gavel.cli.Weather.Fault;
 import gavel.client.ClusterException;
 import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Arrival;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Caller;
@@ -65,7 +66,7 @@ class WaitingForAQuorumTest {
     @ValueSource(booleans = {false, true})
     void aTryWithoutTheTimeStoresNothingAndTheNextCounts(boolean withdraws) throws IOException {
         Request request = withdraws ? WITHDRAW : LOWER;
-        Caller caller = givenNow();
+        Caller caller = givenNow(player.home);
         byte[] before = Files.readAllBytes(outbox);
 
         assertThatThrownBy(() -> venue.weather.with(Fault.UNREAD, () -> send(request, caller)))
@@ -79,7 +80,7 @@ class WaitingForAQuorumTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itDoesNotOverrideWhatAnotherMachineSaidMeanwhile(boolean withdraws) throws Exception {
-        Caller caller = givenNow();
+        Caller caller = givenNow(player.home);
         Thread.sleep(200);
         player.run(player.bareKey(player.home), "bid replace north 70");
 
@@ -89,19 +90,17 @@ class WaitingForAQuorumTest {
 
     @Test
     void aWithdrawalNeedsOnlyTheTimeUnlessItHasWaited() throws IOException {
-        Bids standby =
-                new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home))).bids(player.auction());
-        Moment now = Moment.now();
-        long minuteNs = Duration.ofMinutes(1).toNanos();
-        Caller waited = () -> new Moment(now.wallNs() - minuteNs, now.stopwatchNs() - minuteNs);
+        Path bare = player.bareKey(player.home);
+        Bids standby = new Trader(venue.newClient(), AccountFolder.open(bare)).bids(player.auction());
+        Arrival longAgo = AccountFolder.open(bare).arrive(Moment.now().minus(Duration.ofMinutes(1)), Duration.ZERO);
 
         assertThatThrownBy(() -> venue.weather.with(
-                        Fault.UNLISTED, () -> standby.send(WITHDRAW, Consent.NONE, Progress.NONE, waited)))
+                        Fault.UNLISTED, () -> standby.send(WITHDRAW, Consent.NONE, Progress.NONE, () -> longAgo)))
                 .isInstanceOf(NotSent.class);
         assertThat(standing()).containsExactly("north 100");
 
         var _ = venue.weather.with(
-                Fault.UNLISTED, () -> standby.send(WITHDRAW, Consent.NONE, Progress.NONE, givenNow()));
+                Fault.UNLISTED, () -> standby.send(WITHDRAW, Consent.NONE, Progress.NONE, givenNow(bare)));
         assertThat(standing()).isEmpty();
     }
 
@@ -126,12 +125,12 @@ class WaitingForAQuorumTest {
 
     @Test
     void aCallerThatHasLeftGetsNothingStored() throws IOException {
-        Moment given = Moment.now();
+        Arrival arrival = AccountFolder.open(player.home).arrive();
         byte[] before = Files.readAllBytes(outbox);
         Caller gone = new Caller() {
             @Override
-            public Moment given() {
-                return given;
+            public Arrival arrival() {
+                return arrival;
             }
 
             @Override
@@ -180,9 +179,9 @@ class WaitingForAQuorumTest {
         assertThat(list.exit()).isOne();
     }
 
-    private static Caller givenNow() {
-        Moment given = Moment.now();
-        return () -> given;
+    private static Caller givenNow(Path folder) {
+        Arrival arrival = AccountFolder.open(folder).arrive();
+        return () -> arrival;
     }
 
     private Outcome send(Request request, Caller caller) {

@@ -78,9 +78,6 @@ final class Backlog {
                             true,
                             "nothing was sent or stored: the desk has no room for more instructions that are not sent yet. Drop one that you no longer mean");
                 }
-                if (form.kind() == Form.Kind.BOOK) {
-                    instruction.isABook();
-                }
                 listed = new Listed(
                         ticket,
                         form.id().orElse(ticket),

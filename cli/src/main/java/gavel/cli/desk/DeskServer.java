@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -116,6 +117,7 @@ final class DeskServer implements AutoCloseable {
     }
 
     void addApi(Router router, Supplier<Desk> desk) {
+        router.route().handler(Presence::note);
         router.get("/api/proof").handler(gate::prove);
         router.route().handler(gate::recognise);
         // Its status stands for the earlier call's, so a 401 here would say that an earlier desk had changed nothing.
@@ -204,14 +206,14 @@ final class DeskServer implements AutoCloseable {
     private void take(Route route, Supplier<Desk> desk, Function<RoutingContext, Body> read) {
         route.handler(http -> {
             Tickets.Job job = new Tickets.Job();
-            Presence presence = new Presence(http);
+            Presence presence = Presence.of(http);
             Digest auction;
             Instruction instruction;
             try {
                 auction = auction(http);
-                instruction = new Instruction(presence.came, presence.heldUp(), presence::isThere, job.answer);
+                instruction = new Instruction(presence.arriveIn(desk.get().folder()), presence::isThere, job.answer);
             } catch (RuntimeException e) {
-                Answer.failure(e).send(http);
+                Answer.failure(new CompletionException(e)).send(http);
                 return;
             }
             Gate.Badge badge = Gate.badge(http).orElseThrow();

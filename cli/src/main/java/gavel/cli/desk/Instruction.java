@@ -1,6 +1,7 @@
 package gavel.cli.desk;
 
 import gavel.client.clock.Moment;
+import gavel.client.trader.Arrival;
 import gavel.client.trader.Caller;
 import gavel.client.trader.NotSent;
 import gavel.wire.Digest;
@@ -34,40 +35,35 @@ final class Instruction implements Caller {
 
     final CompletableFuture<Answer> answer;
 
+    private final Arrival arrival;
     private final Moment came;
-    private final Duration heldUp;
     private final BooleanSupplier callerIsThere;
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private State state = State.WAITING;
     private boolean wasSlow;
     private volatile String user = User.OWNER.name();
     private volatile BooleanSupplier isPermitted = () -> true;
-    private volatile boolean isBook;
     private volatile List<Digest> slots = List.of();
 
     /**
      * @param answer whoever completes it ends the instruction
      * @param callerIsThere may block
      */
-    Instruction(Moment came, Duration heldUp, BooleanSupplier callerIsThere, CompletableFuture<Answer> answer) {
-        this.came = came;
-        this.heldUp = heldUp;
+    Instruction(Arrival arrival, BooleanSupplier callerIsThere, CompletableFuture<Answer> answer) {
+        this.arrival = arrival;
+        this.came = arrival.given();
         this.callerIsThere = callerIsThere;
         this.answer = answer;
         var _ = answer.thenRun(() -> {
             var _ = leave(State.STOPPED);
+            arrival.close();
             turn.complete(true);
         });
     }
 
     @Override
-    public Moment given() {
-        return came;
-    }
-
-    @Override
-    public Duration heldUp() {
-        return heldUp;
+    public Arrival arrival() {
+        return arrival;
     }
 
     @Override
@@ -97,8 +93,7 @@ final class Instruction implements Caller {
         slots = stored;
         if (!hasWaited()) {
             turn.complete(true);
-        } else if (!isBook) {
-            // A book keeps its turn to the end, since nothing of it counts before its commit.
+        } else {
             var _ = turn.completeOnTimeout(true, LEAD.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
@@ -111,10 +106,6 @@ final class Instruction implements Caller {
     /** Completes when the next instruction may be read and planned. */
     CompletableFuture<Boolean> turn() {
         return turn;
-    }
-
-    void isABook() {
-        isBook = true;
     }
 
     synchronized boolean isWaiting() {

@@ -8,15 +8,19 @@ import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.clock.Moment;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Arrival;
 import gavel.client.trader.Bids;
 import gavel.client.trader.NotSent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
 import gavel.sheet.Mistakes;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -32,6 +36,8 @@ abstract class Instructing extends TraderAction {
 
     /** The command runs again after a handover, and a pipe can be read only once. */
     private volatile @Nullable Request read;
+
+    private @Nullable Arrival arrival;
 
     /** Reads the command's words, and its file if it has one. */
     abstract Request request(Trader trader);
@@ -49,8 +55,10 @@ abstract class Instructing extends TraderAction {
 
     /** A command that is held up must not override one that was typed after it. */
     @Override
-    final Moment given() {
-        return typed;
+    final Supplier<Arrival> arrivals(AccountFolder opened) {
+        Arrival only = arrival == null ? untilTheEnd(opened.arrive(typed, Duration.ZERO)) : arrival;
+        arrival = only;
+        return () -> only;
     }
 
     @Override

@@ -3,12 +3,13 @@ package gavel.cli.trade;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.client.Client;
-import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Arrival;
 import gavel.client.trader.Caveats;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Trader;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -33,9 +34,9 @@ public abstract class TraderAction extends ClusterAction {
 
     protected abstract Exit run(Client client, Trader trader) throws Exception;
 
-    /** When the trader's instructions date from. */
-    Moment given() {
-        return Moment.now();
+    /** Gives the trader's instructions their places. */
+    Supplier<Arrival> arrivals(AccountFolder opened) {
+        return opened::arrive;
     }
 
     /** Passes on what the states of the bids do not say. */
@@ -61,6 +62,7 @@ public abstract class TraderAction extends ClusterAction {
 
     @Override
     protected final Exit run(Client client) throws Exception {
-        return run(client, new Trader(client, folder.open(), this::given));
+        AccountFolder opened = folder.open();
+        return run(client, new Trader(client, opened, arrivals(opened)));
     }
 }

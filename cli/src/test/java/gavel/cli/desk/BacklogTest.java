@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.clock.Moment;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Arrival;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BacklogTest {
     private static final Digest TODAY = Digest.fromHex("01".repeat(32));
@@ -31,6 +35,9 @@ class BacklogTest {
             instruction.answer.complete(Answer.problem(400, "a mistake"));
         }
     }
+
+    @TempDir
+    Path folder;
 
     private final Backlog backlog = new Backlog();
 
@@ -54,16 +61,12 @@ class BacklogTest {
     }
 
     @Test
-    void aBookThatWaitedKeepsItsTurnUntilItHasItsAnswer() {
+    void aBookKeepsNoWithdrawalWaitingForItsCommit() {
         Given book = give("book", TODAY, Form.Kind.BOOK, 1);
         Given next = give("next");
-        Given single = give("single", TOMORROW, Form.Kind.WITHDRAW, 1);
-        book.store();
-        single.store();
-        single.instruction.turn().join();
         assertThat(next.earlier).isNotDone();
-        book.fail();
-        assertThat(next.earlier).isDone();
+        book.store();
+        assertThat(next.earlier).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test
@@ -130,10 +133,9 @@ class BacklogTest {
         return new Given(instruction, backlog.add(ticket, auction, instruction).fill(form));
     }
 
-    private static Instruction aMinuteOld() {
-        Moment now = Moment.now();
-        long minuteNs = Duration.ofMinutes(1).toNanos();
-        Moment came = new Moment(now.wallNs() - minuteNs, now.stopwatchNs() - minuteNs);
-        return new Instruction(came, Duration.ZERO, () -> true, new CompletableFuture<>());
+    private Instruction aMinuteOld() {
+        Arrival arrival =
+                new AccountFolder(folder, "hydro").arrive(Moment.now().minus(Duration.ofMinutes(1)), Duration.ZERO);
+        return new Instruction(arrival, () -> true, new CompletableFuture<>());
     }
 }

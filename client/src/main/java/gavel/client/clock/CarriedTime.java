@@ -1,49 +1,42 @@
 package gavel.client.clock;
 
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * The validators' time for a direct instruction, which asks for none: a time that a quorum has lately vouched for, carried on by the
- * stopwatch. It is never over {@link #AHEAD} ahead of an honest clock. It can be behind by as long as the quorum's word took to come.
- * Thread-safe.
+ * The validators' time for a direct instruction, which asks for none: this machine's best count, corrected as far as each word of a
+ * quorum demands, and carried on by the stopwatch. With sound clocks that is the true time, however slowly those words come. With
+ * others it may be ahead, so an instruction does not end {@link #untilNear until its date is near}. Thread-safe.
  */
 public final class CarriedTime {
-    public static final Duration AHEAD = Duration.ofSeconds(1);
+    /** How far a date may lie beyond its instruction's end. */
+    public static final Duration AHEAD = Duration.ofMillis(500);
 
-    /** What is set aside for a slewed stopwatch has by then made a true one 0.7 s late. */
+    /** A slew can by then have moved the time by 1.7 s. */
     private static final Duration FRESH = Duration.ofSeconds(15);
 
-    /** By then it is 19 s. */
+    /** By then it is 20 s. */
     private static final Duration KEPT = Duration.ofMinutes(3);
 
     /**
      * The time at some moment.
      *
-     * @param setAside by how much it is early on purpose, in case the stopwatch has gained
+     * @param passedNs one that had passed by then, however the stopwatch was slewed
      */
-    public record Time(long ns, Duration setAside, boolean isFresh) {}
+    public record Time(long ns, long passedNs, boolean isFresh) {}
 
-    private record Heard(long passedNs, Moment asked, Moment at) {
+    private record Heard(long ns, long passedNs, Moment asked, Moment at) {
         /** A liar can hold an answer back, so its age counts from the question. */
         boolean isWithin(Duration age, Moment now) {
             return asked.runsTo(now) && asked.until(now).compareTo(age) < 0;
         }
 
-        long ns(Moment then) {
-            return passedNs + at.until(then).minus(setAside(then)).toNanos();
-        }
-
-        Duration setAside(Moment then) {
-            return Duration.ofNanos(Math.max(0, at.until(then).minus(AHEAD).toNanos() - at.leastNsUntil(then)));
+        Time carriedTo(Moment then, Moment now) {
+            return new Time(ns + at.until(then).toNanos(), passedNs + at.leastNsUntil(then), isWithin(FRESH, now));
         }
     }
 
-    /** The one that gives the latest time, and the one that stays fresh longest. */
-    private volatile List<Heard> heard = List.of();
+    private volatile Optional<Heard> heard = Optional.empty();
 
     /**
      * Takes what a quorum has vouched for.
@@ -51,24 +44,39 @@ public final class CarriedTime {
      * @param passedNs a time that an honest clock has passed by now
      * @param asked a moment before which no honest validator can have given it
      */
-    public synchronized void hear(long passedNs, Moment asked) {
-        Moment now = Moment.now();
-        List<Heard> kept = Stream.concat(Stream.of(new Heard(passedNs, asked, now)), heard.stream())
-                .filter(it -> it.isWithin(KEPT, now))
-                .toList();
-        heard = Stream.concat(
-                        kept.stream().max(Comparator.comparingLong(it -> it.ns(now))).stream(),
-                        kept.stream().min(Comparator.comparing(it -> it.asked().until(now))).stream())
-                .toList();
+    public void hear(long passedNs, Moment asked) {
+        hear(passedNs, asked, Moment.now());
+    }
+
+    synchronized void hear(long passedNs, Moment asked, Moment now) {
+        Optional<Heard> last = heard.filter(it -> it.isWithin(KEPT, now));
+        Optional<Time> before = last.map(it -> it.carriedTo(now, now));
+        if (before.isPresent() && !asked.runsTo(now)) {
+            return;
+        }
+        long leastNs = Math.max(passedNs, before.map(Time::passedNs).orElse(0L));
+        long mostNs = Math.max(leastNs, passedNs + asked.until(now).toNanos());
+        long countNs = before.map(Time::ns).orElse(now.wallNs() <= mostNs ? now.wallNs() : leastNs);
+        Moment latest = last.map(Heard::asked)
+                .filter(it -> asked.until(it).isPositive())
+                .orElse(asked);
+        heard = Optional.of(new Heard(Math.clamp(countNs, leastNs, mostNs), leastNs, latest, now));
     }
 
     /** The time at a moment of this process's. It is empty if nothing has been heard lately, or the machine has slept since. */
     public Optional<Time> at(Moment then) {
+        return at(then, Moment.now());
+    }
+
+    Optional<Time> at(Moment then, Moment now) {
+        return heard.filter(it -> it.isWithin(KEPT, now)).map(it -> it.carriedTo(then, now));
+    }
+
+    /** How long it may take until that time is no more than {@link #AHEAD} away. It is not positive if that is so already. */
+    public Duration untilNear(long timeNs) {
         Moment now = Moment.now();
-        List<Heard> kept = heard.stream().filter(it -> it.isWithin(KEPT, now)).toList();
-        boolean isFresh = kept.stream().anyMatch(it -> it.isWithin(FRESH, now));
-        return kept.stream()
-                .max(Comparator.comparingLong(it -> it.ns(then)))
-                .map(it -> new Time(it.ns(then), it.setAside(then), isFresh));
+        return heard.map(it -> Duration.ofNanos(timeNs - it.carriedTo(now, now).passedNs()))
+                .orElse(Duration.ZERO)
+                .minus(AHEAD);
     }
 }

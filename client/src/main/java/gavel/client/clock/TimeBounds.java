@@ -9,6 +9,12 @@ public record TimeBounds(Moment at, long leastNs, long mostNs) {
         return new TimeBounds(earlier, leastNs - earlier.mostNsUntil(at), mostNs - earlier.leastNsUntil(at));
     }
 
+    /** The same if the stopwatch was true. */
+    public TimeBounds plainlyBackTo(Moment earlier) {
+        long elapsedNs = earlier.until(at).toNanos();
+        return new TimeBounds(earlier, leastNs - elapsedNs, mostNs - elapsedNs);
+    }
+
     /** The moment must be this process's. */
     public boolean isSince(Moment moment) {
         return !moment.until(at).isNegative();

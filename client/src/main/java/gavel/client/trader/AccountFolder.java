@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.clock.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Names;
 import gavel.protocol.file.FileFormat;
@@ -8,6 +9,7 @@ import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -74,6 +76,16 @@ public record AccountFolder(Path path, String name) {
         if (keys().stream().noneMatch(own -> own.verifyingKey().equals(key.verifyingKey()))) {
             KeyFile.write(keyFile(keyNumbers().stream().reduce(0, Math::max) + 1), key);
         }
+    }
+
+    /** Gives an instruction its place in the folder's order, and its start. */
+    public Arrival arrive() {
+        return Arrivals.add(auctions(), Moment::now, Duration.ZERO);
+    }
+
+    /** The same for one that this process got a moment ago, after so long on its way. It overrides nothing that was given meanwhile. */
+    public Arrival arrive(Moment given, Duration heldUp) {
+        return Arrivals.add(auctions(), () -> given, heldUp);
     }
 
     /** The outboxes and the caches. */

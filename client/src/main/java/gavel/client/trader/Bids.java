@@ -2,7 +2,6 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
-import gavel.client.clock.Moment;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid.State;
 import gavel.crypto.sign.VerifyingKey;
@@ -66,8 +65,9 @@ public final class Bids {
 
     /** The same, but it tries only so long for a quorum, and stops waiting for receipts once none has come for so long. Sending goes on behind it. */
     public Outcome send(Request request, Consent consent, Progress progress, Duration patience) {
-        Moment given = trader.given();
-        return NotSent.retrying(patience, () -> send(request, consent, progress, patience, () -> given));
+        try (Arrival arrival = trader.arrive()) {
+            return NotSent.retrying(patience, () -> send(request, consent, progress, patience, () -> arrival));
+        }
     }
 
     /** The same for a request that another program has given. It makes one try, so that the caller decides how long to wait. */

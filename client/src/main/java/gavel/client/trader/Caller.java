@@ -1,23 +1,16 @@
 package gavel.client.trader;
 
-import gavel.client.clock.Moment;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.List;
 
 /**
- * Whoever gives a request. A program that takes requests from others, as the desk does, can get one late, and may try it again after
- * {@link NotSent}. Every try is dated from when the request came.
+ * Whoever gives a request. A program that takes requests from others, as the desk does, may try one again after {@link NotSent}. Every
+ * try keeps its place and its start.
  */
 public interface Caller {
 
-    /** When the request came. */
-    Moment given();
-
-    /** How long it may have been on its way before that. */
-    default Duration heldUp() {
-        return Duration.ZERO;
-    }
+    /** Taken when the request came, and closed when it has ended. */
+    Arrival arrival();
 
     /** Is asked once in a try, after the read and before anything is stored. It may block. If it says no, nothing is sent. */
     default boolean goesAhead() {

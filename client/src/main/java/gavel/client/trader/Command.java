@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.clock.CarriedTime;
 import gavel.client.clock.Moment;
 import gavel.client.clock.TimeBounds;
 import gavel.client.trader.Survey.Depth;
@@ -38,6 +39,12 @@ final class Command {
 
     /** The date of an older request may be over half a second late, so it needs a read to see what it would override. */
     private static final Duration PROMPT = Duration.ofSeconds(5);
+
+    /** How long it waits for its folder's earlier instructions, or a tenth of the time to the close if that is less. */
+    private static final Duration TURN = Duration.ofSeconds(5);
+
+    /** A date that may be later than the start by more is worth a second reading, as after an outage. */
+    private static final Duration BLUR = Duration.ofMillis(500);
 
     /** How long a preview waits for a read before it goes by the folder. */
     private static final Duration PREVIEW = Duration.ofSeconds(2);
@@ -82,38 +89,89 @@ final class Command {
     }
 
     Outcome send(Caller caller, Progress progress, Duration patience) {
+        Arrival arrival = caller.arrival();
+        arrival.isFor(auction.id);
         Reading reading = prepared(() ->
-                auction.survey.since(caller.given()).orElseGet(() -> isDirect() ? readIfQuick(caller) : readWhole()));
+                auction.survey.since(arrival.given()).orElseGet(() -> isDirect() ? readIfQuick(arrival) : readWhole()));
         require(auction, reading);
         if (request instanceof Request.Again) {
             requireCancellations();
         }
         List<TimeBounds> times = times();
-        if (times.stream().noneMatch(it -> it.isSince(caller.given()))) {
+        if (times.stream().noneMatch(it -> it.isSince(arrival.given()))) {
             // The client keeps only a few, and those of slower reads may have come last.
             throw new NotSent(new ClusterException(false, "the validators' time is not known"));
-        } else if (!caller.goesAhead()) {
+        } else if (!isNearTheClose() && isBlurred(arrival, reading, times)) {
+            times = withAQuickerOne(times);
+        }
+        boolean isDirect = isDirect();
+        arrival.awaitTurn(isDirect, turn(), () -> isDirect && onlyClears());
+        if (!caller.goesAhead()) {
             throw refusal("its caller no longer waited for it");
         }
-        Stored stored = store(caller, reading, times);
+        Stored stored = store(arrival, reading, times);
         if (!stored.planned().isClean() && stored.timing().wasUnsure()) {
-            // A quicker reading may tell its order against another machine's word.
-            askTheTime();
-            stored = store(
-                    caller,
-                    reading,
-                    Stream.concat(times.stream(), times().stream()).toList());
+            stored = store(arrival, reading, withAQuickerOne(times));
         }
         if (!stored.planned().isClean()) {
-            throw stopped(caller, stored);
+            throw stopped(stored);
         }
         try {
-            caller.stored(stored.slots(auction));
-            return new Delivery(auction, request, stored, progress, patience).deliver();
+            announce(caller, stored);
+            Outcome outcome = new Delivery(auction, request, stored, progress, patience).deliver();
+            outlast(stored);
+            return outcome;
         } catch (BookNotSet e) {
             throw e;
         } catch (RuntimeException e) {
             return brokenOff(stored, e);
+        }
+    }
+
+    /** Whether a {@link Planner#isDirect direct} request only ends bids. It then waits for no other. */
+    boolean onlyClears() {
+        return switch (request) {
+            case Request.Book(List<Wish> wishes) -> wishes.isEmpty();
+            case Request.Puts(List<Put> rows) -> rows.stream().allMatch(Put.Withdrawal.class::isInstance);
+            default -> request instanceof Request.Withdraw;
+        };
+    }
+
+    Duration turn() {
+        return Duration.ofNanos(Math.min(TURN.toNanos(), (auction.info().closeNs() - passedNs()) / 10));
+    }
+
+    void announce(Caller caller, Stored stored) {
+        caller.stored(stored.slots(auction));
+        caller.arrival().queued(stored.commit().isPresent());
+        if (stored.commit().isEmpty()) {
+            caller.arrival().close();
+        }
+    }
+
+    /**
+     * No instruction ends before its date, or a later one from another machine could lose to it. A date is ahead if the stopwatch
+     * has gained, or if a line has had more than one word for each millisecond.
+     */
+    void outlast(Stored stored) {
+        CarriedTime time = auction.trader.client.clock().carried();
+        Timing timing = stored.timing();
+        if (time.untilNear(timing.dateNs()).isPositive()) {
+            askTheTime();
+        }
+        long raisedMs = stored.sealed().stream()
+                .mapToLong(
+                        word -> word.precedence.revision() - timing.revision().value())
+                .reduce(0, Math::max);
+        long dateNs = timing.dateNs() + TimeUnit.MILLISECONDS.toNanos(raisedMs);
+        try {
+            for (Duration left = time.untilNear(dateNs);
+                    left.isPositive() && left.compareTo(Timing.MOST_AHEAD) < 0;
+                    left = time.untilNear(dateNs)) {
+                Thread.sleep(left.plus(Timing.LEEWAY));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 
@@ -140,7 +198,7 @@ final class Command {
         return Survey.await(auction.survey.start(Depth.WHOLE));
     }
 
-    private Reading readIfQuick(Caller caller) {
+    private Reading readIfQuick(Arrival arrival) {
         CompletableFuture<Reading> page = auction.survey.start(Depth.PAGE);
         Reading reading = Survey.await(page, HEAD_START);
         if (reading.isFinal()) {
@@ -155,13 +213,13 @@ final class Command {
                     : Optional.of(Survey.await(page)).filter(Reading::isFinal).orElse(reading);
         }
         Reading late = Survey.await(page, isNearTheClose() ? Duration.ZERO : GRACE);
-        return late.isFinal() ? late : isPrompt(caller) ? reading : readWhole();
+        return late.isFinal() ? late : isPrompt(arrival) ? reading : readWhole();
     }
 
-    private static boolean isPrompt(Caller caller) {
+    private static boolean isPrompt(Arrival arrival) {
         Moment now = Moment.now();
-        return caller.given().until(now).compareTo(PROMPT) < 0
-                && caller.heldUp().plus(caller.given().uncounted(now)).compareTo(Timing.LEEWAY) < 0;
+        return arrival.given().until(now).compareTo(PROMPT) < 0
+                && arrival.heldUp().plus(arrival.given().uncounted(now)).compareTo(Timing.LEEWAY) < 0;
     }
 
     private boolean isNearTheClose() {
@@ -176,6 +234,20 @@ final class Command {
         return auction.trader.client.clock().readings();
     }
 
+    private boolean isBlurred(Arrival arrival, Reading reading, List<TimeBounds> times) {
+        return auction.trader
+                        .stores
+                        .look(() -> timing(arrival, reading, times).blur())
+                        .compareTo(BLUR)
+                > 0;
+    }
+
+    /** A slow reading leaves the request's start open by as long as it took. */
+    private List<TimeBounds> withAQuickerOne(List<TimeBounds> times) {
+        askTheTime();
+        return Stream.concat(times.stream(), times().stream()).toList();
+    }
+
     private void askTheTime() {
         var _ = auction.trader
                 .client
@@ -186,9 +258,11 @@ final class Command {
                 .join();
     }
 
-    private Stored store(Caller caller, Reading reading, List<TimeBounds> times) {
+    private Stored store(Arrival arrival, Reading reading, List<TimeBounds> times) {
         auction.sender.collect();
-        return auction.store.write(() -> storeInTurn(reading, timing(caller, reading, times), true));
+        return auction.store.write(
+                () -> storeInTurn(reading, timing(arrival, reading, times), true),
+                () -> arrival.queued(request.isABook()));
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
@@ -228,8 +302,8 @@ final class Command {
         return new Stored(planned, timing, sealed, Optional.empty());
     }
 
-    private Timing timing(Caller caller, Reading reading, List<TimeBounds> times) {
-        return new Timing(caller, Moment.now(), times, auction.store.words()::readTimes, !reading.isPartial());
+    private Timing timing(Arrival arrival, Reading reading, List<TimeBounds> times) {
+        return new Timing(arrival, Moment.now(), times, auction.store.words()::readTimes, !reading.isPartial());
     }
 
     /** A name that finds no bid may be that of an earlier book's. */
@@ -250,13 +324,13 @@ final class Command {
      * Funds that the folder takes for held may be free by now. The request stops all the same, since sending it only now would show
      * validators that its amounts pass a bound.
      */
-    RuntimeException stopped(Caller caller, Stored stored) {
+    RuntimeException stopped(Stored stored) {
         Planner.Planned planned = stored.planned();
         if (!stored.timing().read() && planned.lacksOnlyFunds()) {
             Reading reading = readWhole();
             require(auction, reading);
-            planned =
-                    auction.trader.stores.look(() -> plan(reading, timing(caller, reading, times()), BigInteger.ZERO));
+            planned = auction.trader.stores.look(
+                    () -> plan(reading, timing(stored.timing().arrival(), reading, times()), BigInteger.ZERO));
         }
         var _ = auction.trader.stores.flush();
         return planned.isClean()

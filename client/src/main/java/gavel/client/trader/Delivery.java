@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 
 /** The second half of a {@link Command}: it sends what is stored, reads again, and says what stands. */
 record Delivery(OwnAuction auction, Request request, Command.Stored stored, Progress progress, Duration patience) {
+    /** Other instructions can keep coming, and must not keep this one from ending. */
+    private static final int ROUNDS = 4;
 
     /** Throws {@link BookNotSet} for a book that is sure not to count. */
     Outcome deliver() {
@@ -28,14 +30,19 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
         Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, Survey.BRIEF);
-        Outcome outcome = judge(reading, reading.doubt(), stored.sealed(), Optional.empty());
-        if (reading.shortfall().isPresent() || outcome.conclusion() != Outcome.Conclusion.UNCONFIRMED) {
-            return outcome;
-        }
-        // Another thread's later word may be on its way. Its receipt settles this one too.
+        Optional<String> doubt = reading.doubt();
         Set<String> lots = lots();
-        auction.sender.awaitOthers(word -> lots.contains(word.id.lot()) && !words.contains(word), patience);
-        return judge(reading, reading.doubt(), stored.sealed(), Optional.empty());
+        Outcome outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
+        // Another thread's later word may be on its way. Its receipt settles this one too.
+        for (int left = ROUNDS;
+                left > 0 && doubt.isEmpty() && outcome.conclusion() == Outcome.Conclusion.UNCONFIRMED;
+                left--) {
+            if (!auction.sender.awaitOthers(word -> lots.contains(word.id.lot()) && !words.contains(word), patience)) {
+                left = 0;
+            }
+            outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
+        }
+        return outcome;
     }
 
     private Outcome deliverBook() {

@@ -4,35 +4,49 @@ import gavel.client.ClusterException;
 import gavel.client.clock.CarriedTime;
 import gavel.client.clock.CarriedTime.Time;
 import gavel.client.clock.Moment;
-import gavel.client.clock.TimeBounds;
 import gavel.client.trader.Survey.Depth;
 import gavel.crypto.sign.VerifyingKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One listing's direct instructions, until they are sent. They are sealed in the order in which they came, and all that have come by
+ * One listing's direct instructions, until they are sent. They are sealed in their folder's order, and all that have come by
  * then share their sealing and one write to disk. Nothing is read for them while the folder has the listing and the clock a
  * {@link CarriedTime}. Thread-safe.
  */
 final class Direct {
-    private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
+    private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {
+        Arrival arrival() {
+            return caller.arrival();
+        }
+    }
 
     private record Sent(Given given, Saving saving) {}
 
+    private static final Comparator<Given> BY_NUMBER =
+            Comparator.comparingLong(given -> given.arrival().number());
+
     private final OwnAuction auction;
-    private final Queue<Given> waiting = new ConcurrentLinkedQueue<>();
+    private final Queue<Given> waiting = new PriorityBlockingQueue<>(1, BY_NUMBER);
+
+    /** Those of them that wait for no other instruction. The earlier ones here then go with them. */
+    private final Set<Given> urgent = ConcurrentHashMap.newKeySet();
+
     private final Rounds<Boolean> rounds = new Rounds<>(this::serve);
 
     /** Rows that have their answers from the validators, and whether a thread is on its way to judge them. */
@@ -47,35 +61,70 @@ final class Direct {
         this.auction = auction;
     }
 
-    /** Two threads' instructions must wait in the order of their moments, so the moment is taken here. */
-    synchronized CompletableFuture<Saved> give(Request request, Consent consent, Duration patience) {
-        Moment given = auction.trader.given();
-        return give(request, consent, () -> given, patience);
+    CompletableFuture<Saved> give(Request request, Consent consent, Duration patience) {
+        requireDirect(request, consent);
+        Arrival arrival = auction.trader.arrive();
+        CompletableFuture<Saved> answer = give(request, consent, () -> arrival, patience);
+        var _ = answer.whenComplete((_, _) -> arrival.close());
+        return answer;
     }
 
     CompletableFuture<Saved> give(Request request, Consent consent, Caller caller, Duration patience) {
+        requireDirect(request, consent);
+        Given given = new Given(new Command(auction, request, consent), caller, patience, new CompletableFuture<>());
+        given.arrival().isFor(auction.id);
+        if (given.command().onlyClears()) {
+            urgent.add(given);
+            var _ = given.answer().whenComplete((_, _) -> urgent.remove(given));
+        }
+        waiting.add(given);
+        var _ = rounds.next();
+        return given.answer();
+    }
+
+    private static void requireDirect(Request request, Consent consent) {
         if (!(request instanceof Request.Puts || request instanceof Request.Book)
                 || consent.shown().isPresent()) {
             throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
         }
-        Given given = new Given(new Command(auction, request, consent), caller, patience, new CompletableFuture<>());
-        waiting.add(given);
-        var _ = rounds.next();
-        return given.answer();
+    }
+
+    /** Waits for the first one's turn, and takes it with all that directly follow it. */
+    private void takeDue(List<Given> batch) {
+        for (Given first = waiting.peek(); first != null && batch.isEmpty(); first = waiting.peek()) {
+            Given head = first;
+            head.arrival()
+                    .awaitTurn(true, head.command().turn(), () -> !urgent.isEmpty() || !head.equals(waiting.peek()));
+            if (head.equals(waiting.peek())) {
+                batch.add(waiting.remove());
+            }
+        }
+        for (Given next = waiting.peek(); next != null; next = waiting.peek()) {
+            if (batch.isEmpty()
+                    || (urgent.isEmpty()
+                            && !next.arrival().isNextAfter(batch.getLast().arrival()))) {
+                var _ = rounds.next();
+                break;
+            }
+            batch.add(waiting.remove());
+        }
+        batch.sort(BY_NUMBER);
+        batch.forEach(urgent::remove);
     }
 
     private boolean serve() {
         List<Given> batch = new ArrayList<>();
         try {
             var _ = NotSent.retrying(this::keepsAnyWaiting, this::getReady);
-            Stream.generate(waiting::poll).takeWhile(Objects::nonNull).forEach(batch::add);
+            takeDue(batch);
             batch.removeIf(this::isGivenUp);
             if (!batch.isEmpty()) {
                 List<Runnable> steps = new ArrayList<>();
                 List<Sent> rows = new ArrayList<>();
-                auction.store.transact(() -> {
+                var _ = auction.store.write(() -> {
                     auction.sender.collect();
                     batch.forEach(given -> steps.add(store(given, rows)));
+                    return steps;
                 });
                 steps.forEach(Runnable::run);
                 sendRows(rows);
@@ -116,12 +165,16 @@ final class Direct {
                 && auction.trader.openWatch().isEmpty()) {
             followOtherMachines();
         }
+        if (waiting.stream().anyMatch(it -> it.arrival().heldUp().isPositive()) && !auction.isInTheRush()) {
+            // It must not override what another machine has said meanwhile.
+            var _ = Survey.await(auction.survey.start(Depth.PAGE), Survey.BRIEF);
+        }
         return true;
     }
 
     /** Under a credit limit only the folder can judge the funds. A command has their bids in the extract that chose its auction. */
     private void followOtherMachines() {
-        if (auction.survey.since(waiting.element().caller().given()).isEmpty()) {
+        if (auction.survey.since(waiting.element().arrival().given()).isEmpty()) {
             if (!auction.isInTheRush()) {
                 var _ = Survey.await(auction.survey.start(Depth.PAGE), Survey.BRIEF);
             }
@@ -131,13 +184,12 @@ final class Direct {
 
     /** In the rush, validators put bids before reads. Asking then could cost the bid, and would add to their load when it is worst. */
     private boolean willDo(Time time) {
-        return time.isFresh()
-                || auction.info().closeNs() - time.ns() - time.setAside().toNanos() < ListingRead.RUSH.toNanos();
+        return time.isFresh() || auction.info().closeNs() - time.ns() < ListingRead.RUSH.toNanos();
     }
 
     private boolean keepsAnyWaiting(NotSent why) {
         waiting.removeIf(given -> {
-            boolean isOver = given.caller().given().until(Moment.now()).compareTo(given.patience()) >= 0;
+            boolean isOver = given.arrival().given().until(Moment.now()).compareTo(given.patience()) >= 0;
             if (isOver) {
                 answer(given, () -> {
                     throw why;
@@ -161,13 +213,11 @@ final class Direct {
     /** Returns what follows once the write has ended. */
     private Runnable store(Given given, List<Sent> rows) {
         try {
-            Time time = dated(given.caller());
-            Command.Stored stored =
-                    given.command().storeInTurn(auction.survey.last(), timing(given.caller(), time), false);
+            Command.Stored stored = given.command().storeInTurn(auction.survey.last(), timing(given.arrival()), false);
             return stored.planned().isClean()
-                    ? () -> send(given, stored, time, rows)
+                    ? () -> send(given, stored, rows)
                     : () -> answer(given, () -> {
-                        throw given.command().stopped(given.caller(), stored);
+                        throw given.command().stopped(stored);
                     });
         } catch (RuntimeException e) {
             return () -> answer(given, () -> {
@@ -176,35 +226,30 @@ final class Direct {
         }
     }
 
-    private Time dated(Caller caller) {
-        Time time = time(caller.given())
-                .filter(_ -> caller.given().runsTo(Moment.now()))
+    private Timing timing(Arrival arrival) {
+        Time time = time(arrival.given())
+                .filter(_ -> arrival.given().runsTo(Moment.now()))
                 .orElseThrow(() -> new NothingSent(
                         List.of(
                                 "the machine slept, or its clock was set, while this waited: give it again if you still mean it"),
                         List.of()));
-        if (time.ns() - CarriedTime.AHEAD.toNanos() >= auction.info().closeNs()) {
+        if (time.passedNs() - CarriedTime.AHEAD.toNanos() >= auction.info().closeNs()) {
             throw Command.closed(auction.info());
         }
-        return time;
-    }
-
-    private static Timing timing(Caller caller, Time time) {
-        long dateNs = time.ns() - caller.heldUp().toNanos();
-        return new Timing(
-                caller, Moment.now(), List.of(new TimeBounds(caller.given(), dateNs, dateNs)), Stream::empty, false);
+        return Timing.at(arrival, time.ns(), false);
     }
 
     private Optional<Time> time(Moment then) {
         return auction.trader.client.clock().carried().at(then);
     }
 
-    private void send(Given given, Command.Stored stored, Time time, List<Sent> rows) {
-        given.caller().stored(stored.slots(auction));
-        Saving saving = new Saving(auction, given.caller(), stored, time.setAside());
+    private void send(Given given, Command.Stored stored, List<Sent> rows) {
+        given.command().announce(given.caller(), stored);
+        Saving saving = new Saving(auction, stored);
         if (stored.planned().together()) {
             auction.trader.booksUnderWay.add(auction.id);
-            answer(given, saving::sendBook);
+            Thread.startVirtualThread(
+                    () -> reply(new Sent(given, saving), saving::sendBook).run());
         } else {
             rows.add(new Sent(given, saving));
         }
@@ -236,8 +281,8 @@ final class Direct {
             auction.sender.collect();
             return due.stream()
                     .<Runnable>map(sent -> sent.saving().needsARead()
-                            ? () -> answer(sent.given(), sent.saving()::ofRowsAfterARead)
-                            : reply(sent.given(), sent.saving()::ofRows))
+                            ? () -> reply(sent, sent.saving()::ofRowsAfterARead).run()
+                            : reply(sent, sent.saving()::ofRows))
                     .toList();
         });
         auction.store.keepLearnt();
@@ -248,6 +293,14 @@ final class Direct {
     /** On a thread of its own, since the work may wait, and so may whatever the caller does with the answer. */
     private static void answer(Given given, Supplier<Saved> work) {
         Thread.startVirtualThread(() -> reply(given, work).run());
+    }
+
+    private static Runnable reply(Sent sent, Supplier<Saved> work) {
+        Runnable reply = reply(sent.given(), work);
+        return () -> {
+            sent.given().command().outlast(sent.saving().stored());
+            reply.run();
+        };
     }
 
     /** Does the work, and returns what tells the caller. */

@@ -22,6 +22,11 @@ public final class NothingSent extends IllegalArgumentException {
         this.slips = slips;
     }
 
+    /** @param start of a sentence that goes on with "waited" */
+    public static NothingSent overtaken(String start) {
+        return new NothingSent(List.of(start + OVERTAKEN), List.of());
+    }
+
     /** Whether the request was right, and stopped only for an instruction that may be later than itself. */
     public boolean isOvertaken() {
         return slips().isEmpty() && mistakes().stream().allMatch(mistake -> mistake.endsWith(OVERTAKEN));

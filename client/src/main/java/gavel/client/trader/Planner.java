@@ -157,24 +157,23 @@ final class Planner {
                 ask,
                 deposit,
                 reference,
-                setting.timing().origin(),
+                setting.timing().arrival().origin(),
                 scope,
                 Optional.empty());
     }
 
     /** The request's date, raised to override all on these lines of the lot. It is a mistake if any of that may be later. */
     Revision revisionAbove(String lot, List<LineView> lines) {
-        Stream<Word> rivals = Stream.concat(lines.stream().flatMap(LineView::possibleTops), view.sweeps(lot).stream());
+        List<Word> books = view.present().sets().ownUncommitted(lot).toList();
+        Stream<Word> rivals = Stream.of(
+                        lines.stream().flatMap(LineView::possibleTops), view.sweeps(lot).stream(), books.stream())
+                .flatMap(words -> words);
         if (rivals.anyMatch(this::mayBeLater) && lotsChangedSince.add(lot)) {
             mistake("your bids on " + lot + " were changed while this" + NothingSent.OVERTAKEN);
         }
-        // A book from this folder may still be on its way, with a date of the same millisecond.
-        LongStream books = view.present()
-                .sets()
-                .ownUncommitted()
-                .filter(member -> !mayBeLater(member))
-                .mapToLong(member -> member.precedence.revision());
-        return revisionAbove(LongStream.concat(lines.stream().mapToLong(LineView::highestRevision), books)
+        return revisionAbove(LongStream.concat(
+                        lines.stream().mapToLong(LineView::highestRevision),
+                        books.stream().mapToLong(member -> member.precedence.revision()))
                 .max()
                 .orElse(0));
     }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /** The second half of a {@link Direct} instruction: it sends what is stored, and says what the receipts show. */
 final class Saving {
-    /** How far a date may lie before its receipt's clocks, beyond the time that the instruction waited, and what was set aside. */
+    /** How far a date may lie before its receipt's clocks, beyond the time that the instruction waited. */
     private static final Duration BEHIND = Duration.ofSeconds(2);
 
     /** A large instruction gets so much longer for each row. */
@@ -27,17 +27,17 @@ final class Saving {
             ". If it is listed again, 'gavel bid again' from this folder takes a single bid or withdrawal for its line's last word";
 
     private final OwnAuction auction;
-    private final Caller caller;
     private final Command.Stored stored;
-    private final Duration setAside;
     private final Moment sent = Moment.now();
     private long heardNs;
 
-    Saving(OwnAuction auction, Caller caller, Command.Stored stored, Duration setAside) {
+    Saving(OwnAuction auction, Command.Stored stored) {
         this.auction = auction;
-        this.caller = caller;
         this.stored = stored;
-        this.setAside = setAside;
+    }
+
+    Command.Stored stored() {
+        return stored;
     }
 
     List<Word> words() {
@@ -132,8 +132,7 @@ final class Saving {
             heardNs = timeNs;
             auction.trader.client.clock().carried().hear(timeNs, sent);
         }
-        Duration waited = caller.heldUp().plus(caller.given().until(Moment.now()));
-        return timeNs - stored.timing().dateNs()
-                > BEHIND.plus(setAside).plus(waited).toNanos();
+        Duration waited = stored.timing().arrival().given().until(Moment.now());
+        return timeNs - stored.timing().dateNs() > BEHIND.plus(waited).toNanos();
     }
 }

@@ -99,16 +99,18 @@ final class Sender {
         });
     }
 
-    /** Waits in the same way for such words that other callers have sent. */
-    void awaitOthers(Predicate<Word> such, Duration patience) {
-        await(
-                stores.look(() -> onTheirWay.entrySet().stream()
-                        .filter(it -> such.test(it.getKey()))
-                        .map(Map.Entry::getValue)
-                        .toList()),
-                Progress.NONE,
-                patience);
+    /** Waits in the same way for such words that other callers have sent, or are about to. It says whether there were any. */
+    boolean awaitOthers(Predicate<Word> such, Duration patience) {
+        List<CompletableFuture<Void>> answers = stores.look(() -> {
+            collect();
+            Stream<Word> unsent = linkable.keySet().stream().flatMap(slot -> store.words().in(slot).stream());
+            return start(Stream.concat(onTheirWay.keySet().stream(), unsent)
+                    .filter(such)
+                    .toList());
+        });
+        await(answers, Progress.NONE, patience);
         collect();
+        return !answers.isEmpty();
     }
 
     /** Sends a part of a set, waits as {@link #send} does, and then gives up. The folder keeps none of the answers. */

@@ -51,10 +51,14 @@ final class Sets {
                         && members.stream().noneMatch(Word::hasFailed));
     }
 
-    /** One member of each set that this folder sealed, and that has no commit. */
-    Stream<Word> ownUncommitted() {
+    /** One member of each such set that this folder sealed, and that reaches the lot. */
+    Stream<Word> ownUncommitted(String lot) {
         return waiting.values().stream()
-                .filter(members -> !members.isEmpty() && members.getFirst().isOwn())
+                .filter(members -> !members.isEmpty()
+                        && members.getFirst().isOwn()
+                        && !members.getFirst().hasFailed())
+                .filter(members -> !members.getFirst().isInAPart()
+                        || members.stream().anyMatch(member -> member.id.lot().equals(lot)))
                 .map(List::getFirst);
     }
 

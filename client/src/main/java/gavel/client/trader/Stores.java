@@ -189,7 +189,12 @@ final class Stores {
          * disk, and throws if they are not. Threads that wait together share the write.
          */
         <T> T write(Supplier<T> work) {
-            return turns.take(work);
+            return write(work, () -> {});
+        }
+
+        /** @param queued runs once no later write of this process's can pass this one */
+        <T> T write(Supplier<T> work, Runnable queued) {
+            return turns.take(work, queued);
         }
 
         /** Those of the present {@link #write}, which seals them before it ends. */
@@ -241,8 +246,7 @@ final class Stores {
             words.recalled();
         }
 
-        /** A {@link #write} on the caller's own thread, which nobody may interrupt. */
-        void transact(Runnable work) {
+        private void transact(Runnable work) {
             lock.hold(() -> {
                 var _ = look(() -> {
                     try {

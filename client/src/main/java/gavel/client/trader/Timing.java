@@ -5,15 +5,15 @@ import gavel.client.clock.TimeBounds;
 import gavel.client.clock.Times;
 import gavel.protocol.bid.Revision;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * When a request was given, by the validators' clocks. Its date is no earlier than its start, and no later than an answer that it
- * has waited for. So a request that ended before another began has the lower date, whatever their machines' clocks did.
+ * A request's place among the account's words. Among its folder's that is its {@link Arrival}. Among other machines' it is its
+ * start, by the validators' clocks. Its date is no earlier than that start, and no later than an answer that it has waited for. So a
+ * request that ended before another began has the lower date, whatever their machines' clocks did.
  */
 final class Timing {
 
@@ -27,22 +27,28 @@ final class Timing {
     /** Validators' clocks differ a little, and an earlier word must not pass for a later one. */
     static final Duration LEEWAY = Duration.ofMillis(100);
 
-    private static final Duration SAME_STOPWATCH = Duration.ofMinutes(2);
+    /** No client dates a word further ahead, and a command outlasts such a date. */
+    static final Duration MOST_AHEAD = Duration.ofSeconds(30);
 
+    /** A machine's clock is right if it is so near the validators'. */
+    private static final Duration RIGHT = Duration.ofMillis(500);
+
+    /** A slew moves the start of a wait up to this by less than an unconfirmed command lasts. */
+    private static final Duration SHORT_OUTAGE = Duration.ofMinutes(3);
+
+    private final Arrival arrival;
     private final Moment given;
-    private final Duration heldUp;
     private final Moment now;
     private final boolean read;
     private final Supplier<Stream<TimeBounds>> reads;
-    private final Map<Word, Origin> books = new ConcurrentHashMap<>();
 
     /** The request began no earlier. */
     private volatile long earliestNs;
 
     private final long dateNs;
 
-    /** Only a wrong clock can have dated a word later than this. */
-    private final long presentNs;
+    /** Only a thief or a wrong program can have dated a word later than this. */
+    private final long absurdNs;
 
     private volatile boolean hasUsedReads;
     private volatile boolean wasUnsure;
@@ -52,34 +58,40 @@ final class Timing {
      * @param reads the folder's earlier ones, whichever process made them
      * @param read whether a quorum has shown the account's entries since the request was given
      */
-    Timing(Caller caller, Moment now, List<TimeBounds> readings, Supplier<Stream<TimeBounds>> reads, boolean read) {
-        this.given = caller.given();
-        this.heldUp = caller.heldUp();
+    Timing(Arrival arrival, Moment now, List<TimeBounds> readings, Supplier<Stream<TimeBounds>> reads, boolean read) {
+        this.arrival = arrival;
+        this.given = arrival.given();
         this.now = now;
         this.reads = reads;
         this.read = read;
-        this.dateNs = readings.stream()
+        List<TimeBounds> starts = readings.stream()
                 .filter(it -> it.isSince(given))
-                .mapToLong(it -> it.backTo(given).mostNs())
-                .min()
-                .orElseThrow();
+                .map(it -> wasUnslewedUntil(it) ? it.plainlyBackTo(given) : it.backTo(given))
+                .toList();
+        this.dateNs = starts.stream().mapToLong(TimeBounds::mostNs).min().orElseThrow();
         long sleptNs = Math.max(0, given.uncounted(now).toNanos());
-        TimeBounds awake = new TimeBounds(given, Math.min(passedNs(readings.stream()), dateNs), dateNs);
+        long passedNs = passedNs(Stream.concat(starts.stream(), readings.stream()));
+        TimeBounds awake = new TimeBounds(given, Math.min(passedNs, dateNs), dateNs);
         // A clock that is set forward looks like a sleep, unless it was right before.
         boolean wasRight = awake.distanceTo(given.wallNs()).compareTo(LEEWAY) < 0;
-        this.earliestNs = awake.leastNs() - (wasRight ? 0 : sleptNs) - heldUp.toNanos();
-        this.presentNs = dateNs + given.mostNsUntil(now) + sleptNs;
+        this.earliestNs =
+                awake.leastNs() - (wasRight ? 0 : sleptNs) - arrival.heldUp().toNanos();
+        this.absurdNs = dateNs + given.mostNsUntil(now) + sleptNs + MOST_AHEAD.toNanos();
+    }
+
+    /** For a request whose start is taken to be known. */
+    static Timing at(Arrival arrival, long startNs, boolean read) {
+        return new Timing(
+                arrival, Moment.now(), List.of(new TimeBounds(arrival.given(), startNs, startNs)), Stream::empty, read);
     }
 
     /** For a plan that is only shown. It needs no validator, and takes all that is known for the past. */
     static Timing ofPreview() {
-        Moment now = Moment.now();
-        long nowNs = Times.nowNs();
-        return new Timing(() -> now, now, List.of(new TimeBounds(now, nowNs, nowNs)), Stream::empty, true);
+        return at(Arrival.unnumbered(Moment.now(), null), Times.nowNs(), true);
     }
 
-    Origin origin() {
-        return new Origin(given);
+    Arrival arrival() {
+        return arrival;
     }
 
     boolean read() {
@@ -92,6 +104,11 @@ final class Timing {
 
     Revision revision() {
         return Revision.at(dateNs);
+    }
+
+    /** By how much its date may be later than its start. */
+    Duration blur() {
+        return Duration.ofNanos(dateNs - earliestNs);
     }
 
     Order orderOf(Word word) {
@@ -107,52 +124,56 @@ final class Timing {
         return wasUnsure;
     }
 
-    /** Whether this process was surely given a request at that moment before this one. */
-    boolean follows(Moment other) {
-        return other.runsTo(given) && !given.until(other).isPositive() && isAfterItsWay(other);
-    }
-
-    private boolean isAfterItsWay(Moment other) {
-        return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0;
+    /** Of an instruction that this folder has numbered. */
+    boolean follows(Origin origin) {
+        return arrival.follows(origin, now);
     }
 
     private Order order(Word word) {
-        Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
-        boolean isSince = given.until(other).isPositive() && !other.until(now).isNegative();
-        // If the wall clock was set on one side of the word, the other side shows that the stopwatch is this one.
-        if (isSince && (given.runsTo(other) || other.runsTo(now))) {
-            return Order.LATER;
-        } else if (other.runsTo(given)) {
-            return isAfterItsWay(other) ? Order.EARLIER : Order.UNKNOWN;
+        Origin origin = word.origin();
+        if (origin.number().isPresent()) {
+            return follows(origin) ? Order.EARLIER : Order.LATER;
         }
-        long revision = word.precedence.revision();
-        if (revision > Revision.at(presentNs).value() || isBeforeTheStart(revision)) {
+        long dated = word.precedence.revision();
+        if (!word.isProven() && dated > Revision.at(absurdNs).value()) {
             return Order.EARLIER;
         }
-        boolean isFromBefore = !isSince && wasStoredBefore(other);
-        // With no read the date may be early, so a higher one alone does not make the folder's own word later.
-        if (revision > revision().value() && (read || !isFromBefore)) {
-            return Order.LATER;
-        }
-        return isFromBefore ? Order.EARLIER : Order.UNKNOWN;
+        // Whatever its date, it was given before its stamp.
+        long latest = word.rank()
+                .map(rank -> Math.min(dated, Revision.at(rank.stampNs()).value()))
+                .orElse(dated);
+        return isBeforeTheStart(latest) ? Order.EARLIER : latest > revision().value() ? Order.LATER : Order.UNKNOWN;
     }
 
-    /** A restart leaves the wall clock to tell, and a setting of that leaves the stopwatch. Another machine's is seldom so near. */
-    private boolean wasStoredBefore(Moment other) {
-        Duration ago = other.until(given);
-        return !other.equals(Moment.UNKNOWN)
-                && heldUp.compareTo(LEEWAY) < 0
-                && (other.wallNs() < given.wallNs() || (ago.isPositive() && ago.compareTo(SAME_STOPWATCH) < 0));
+    /** A time service slews only a clock that is wrong. One that was right before a wait and after it has counted that wait truly. */
+    private boolean wasUnslewedUntil(TimeBounds reading) {
+        Duration wait = given.until(reading.at());
+        return wait.compareTo(RIGHT) > 0
+                && given.runsTo(reading.at())
+                && isRight(reading)
+                && readsBefore()
+                        .min(Comparator.comparing(it -> it.at().until(given)))
+                        .map(Timing::isRight)
+                        .orElse(wait.compareTo(SHORT_OUTAGE) < 0);
+    }
+
+    private static boolean isRight(TimeBounds reading) {
+        return reading.distanceTo(reading.at().wallNs()).compareTo(RIGHT) < 0;
     }
 
     /** After a long wait, a read from before the request tells its start best. A folder has many, so they come last. */
     private boolean isBeforeTheStart(long revision) {
         if (revision > Revision.at(earliestNs + LEEWAY.toNanos()).value() && !hasUsedReads) {
-            long byReadsNs = passedNs(reads.get().filter(it -> it.at().runsTo(given)));
-            earliestNs = Math.max(earliestNs, Math.min(byReadsNs, dateNs) - heldUp.toNanos());
+            earliestNs = Math.max(
+                    earliestNs,
+                    Math.min(passedNs(readsBefore()), dateNs) - arrival.heldUp().toNanos());
             hasUsedReads = true;
         }
         return revision <= Revision.at(earliestNs + LEEWAY.toNanos()).value();
+    }
+
+    private Stream<TimeBounds> readsBefore() {
+        return reads.get().filter(it -> it.at().runsTo(given));
     }
 
     /** A time that had passed when the request came, unless the machine has slept since. */
@@ -160,13 +181,5 @@ final class Timing {
         return readings.mapToLong(it -> it.leastNs() + it.at().leastNsUntil(given))
                 .max()
                 .orElse(0);
-    }
-
-    /** A folder keeps no origin for a commit, but does for its members. */
-    private static Origin originOfBook(Word commit) {
-        return commit.listing.sets().membersOf(commit.slot).stream()
-                .findFirst()
-                .orElse(commit)
-                .origin();
     }
 }

@@ -5,7 +5,6 @@ import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Reader;
-import gavel.client.clock.Moment;
 import gavel.client.read.Watch;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -54,24 +53,24 @@ public final class Trader {
     final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
 
     private final AccountFolder folder;
-    private final Supplier<Moment> given;
+    private final Supplier<Arrival> arrivals;
     private final PerListing<OwnAuction> auctions = new PerListing<>(id -> new OwnAuction(this, id));
 
     private volatile Optional<Watch> latestWatch = Optional.empty();
 
     public Trader(Client client, AccountFolder folder) {
-        this(client, folder, Moment::now);
+        this(client, folder, folder::arrive);
     }
 
-    /** @param given says when a request was given. Of two that overlap, the later stands */
-    public Trader(Client client, AccountFolder folder, Supplier<Moment> given) {
-        this(client, folder, given, false);
+    /** @param arrivals gives each request its place, for a process that had its request before it had a trader */
+    public Trader(Client client, AccountFolder folder, Supplier<Arrival> arrivals) {
+        this(client, folder, arrivals, false);
     }
 
-    private Trader(Client client, AccountFolder folder, Supplier<Moment> given, boolean writeOnly) {
+    private Trader(Client client, AccountFolder folder, Supplier<Arrival> arrivals, boolean writeOnly) {
         this.client = client;
         this.folder = folder;
-        this.given = given;
+        this.arrivals = arrivals;
         this.writeOnly = writeOnly;
         this.keys = new Keys(folder);
 
@@ -83,7 +82,7 @@ public final class Trader {
 
     /** One whose amounts nobody can read back with the key. Only its own folder has them until the close. */
     public static Trader writeOnly(Client client, AccountFolder folder) {
-        return new Trader(client, folder, Moment::now, true);
+        return new Trader(client, folder, folder::arrive, true);
     }
 
     public String name() {
@@ -318,8 +317,8 @@ public final class Trader {
                 entries -> sender(auction).sign(entries));
     }
 
-    Moment given() {
-        return given.get();
+    Arrival arrive() {
+        return arrivals.get();
     }
 
     private AccountInfo account(BiFunction<String, SigningKey, CompletableFuture<AccountInfo>> read) {

@@ -37,9 +37,11 @@ final class Turns {
         this.transaction = transaction;
     }
 
-    <T> T take(Supplier<T> work) {
+    /** @param queued runs once no later turn can pass this one */
+    <T> T take(Supplier<T> work, Runnable queued) {
         Turn<T> turn = new Turn<>(work, new CompletableFuture<>());
         waiting.add(turn);
+        queued.run();
         var _ = rounds.next();
         return Futures.join(turn.result());
     }

@@ -77,9 +77,7 @@ final class Unsealed {
     /** A row on a named line may take its mark from the one before. */
     private boolean overrides(Draft draft, Timing timing) {
         Draft earlier = lines.get(draft.id());
-        return earlier == null
-                || (draft.id().line().number().isPresent()
-                        && timing.follows(earlier.origin().given()));
+        return earlier == null || (draft.id().line().number().isPresent() && timing.follows(earlier.origin()));
     }
 
     void seal() {

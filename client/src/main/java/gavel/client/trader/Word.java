@@ -153,8 +153,13 @@ final class Word {
         return sealed.isPresent();
     }
 
+    /** A folder keeps none for a commit, which has its members'. */
     Origin origin() {
-        return sealed.map(Fact.Sealed::origin).orElse(Origin.ELSEWHERE);
+        List<Word> members = isCommit() ? listing.sets().membersOf(slot) : List.of();
+        return (members.isEmpty() ? this : members.getFirst())
+                .sealed
+                .map(Fact.Sealed::origin)
+                .orElse(Origin.ELSEWHERE);
     }
 
     /** Whether a revocation, a suspension or the withdrawal of its lot has put it out of its listing. */

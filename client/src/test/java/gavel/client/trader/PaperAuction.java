@@ -20,6 +20,7 @@ import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.LotHistory.Said;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Prepared;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
@@ -339,28 +340,19 @@ final class PaperAuction {
             View view = view();
             Digest id = view.auction().id();
             Moment given = moment(timeNs - age.toNanos());
+            Arrival arrival = new Arrival(
+                    Optional.empty(),
+                    Revision.at(timeNs - age.toNanos()).value(),
+                    new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
+                    heldUp,
+                    null);
             return new Setting(
                     view,
                     view.present().terms().orElseThrow(),
                     new KeySecrets(key, id),
                     Optional.empty(),
                     new Funds(funds, view.present().holdings().cents(), false, List.of(view.present())),
-                    new Timing(
-                            new Caller() {
-                                @Override
-                                public Moment given() {
-                                    return new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs());
-                                }
-
-                                @Override
-                                public Duration heldUp() {
-                                    return heldUp;
-                                }
-                            },
-                            moment(timeNs),
-                            List.of(clocks(timeNs)),
-                            readTimes::stream,
-                            reads),
+                    new Timing(arrival, moment(timeNs), List.of(clocks(timeNs)), readTimes::stream, reads),
                     Optional.empty(),
                     Optional.empty());
         }

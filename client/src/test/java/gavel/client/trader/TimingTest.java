@@ -32,6 +32,7 @@ class TimingTest {
 
     private static final long START_NS = Times.toNs(Instant.parse("2027-03-01T09:00:00Z"));
     private static final Moment GIVEN = moment(0);
+    private static final long NUMBER = 7;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Cluster cluster;
@@ -44,7 +45,8 @@ class TimingTest {
 
     @Test
     void aReadingFromBeforeTheRequestDatesNothing() {
-        assertThatThrownBy(() -> new Timing(() -> GIVEN, GIVEN, List.of(reading(-1, -1)), Stream::empty, true))
+        assertThatThrownBy(
+                        () -> new Timing(arrival(Duration.ZERO), GIVEN, List.of(reading(-1, -1)), Stream::empty, true))
                 .isInstanceOf(NoSuchElementException.class);
     }
 
@@ -68,23 +70,39 @@ class TimingTest {
     }
 
     @Test
-    void theFoldersOwnWordsGoByItsStopwatchWhateverTheirDates() {
-        Timing timing = waited(reading(600, 600));
-
-        assertThat(timing.orderOf(word(66, new Origin(moment(-1))))).isEqualTo(Order.EARLIER);
-        assertThat(timing.orderOf(word(1, new Origin(moment(1))))).isEqualTo(Order.LATER);
-    }
-
-    @Test
-    void itsOwnEarlierWordStaysEarlierAfterARestartOrOnceTheClockIsSetBack() {
+    void theFoldersOwnWordsGoByTheirNumbersWhateverTheirDatesAndClocks() {
         Timing timing = waited(reading(600, 600));
         Moment lastBoot = new Moment(timeNs(-30), moment(9_000).stopwatchNs());
         Moment byAFastClock = new Moment(timeNs(3_600), moment(-30).stopwatchNs());
-        Moment laterOnASharedDisk = new Moment(timeNs(30), moment(-9_000).stopwatchNs());
 
-        assertThat(timing.orderOf(word(-30, new Origin(lastBoot)))).isEqualTo(Order.EARLIER);
-        assertThat(timing.orderOf(word(-30, new Origin(byAFastClock)))).isEqualTo(Order.EARLIER);
-        assertThat(timing.orderOf(word(30, new Origin(laterOnASharedDisk)))).isEqualTo(Order.UNKNOWN);
+        for (Moment given : List.of(moment(-1), lastBoot, byAFastClock)) {
+            assertThat(timing.orderOf(word(66, numbered(NUMBER - 1, given)))).isEqualTo(Order.EARLIER);
+            assertThat(timing.orderOf(word(-30, numbered(NUMBER + 1, given)))).isEqualTo(Order.LATER);
+        }
+    }
+
+    @Test
+    void oneThatTheFolderNumberedWhileThisWasOnItsWayIsLater() {
+        assertThat(waited(reading(600, 600)).orderOf(word(1, numbered(NUMBER - 1, moment(1)))))
+                .isEqualTo(Order.LATER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 60, 600})
+    void aClockThatWasRightBeforeAndAfterAWaitKeepsTheStart(int seconds) {
+        Timing timing = waited(reading(seconds, seconds), reading(-900, -900));
+
+        assertThat(timing.revision()).isEqualTo(date(0));
+        assertThat(timing.orderOf(elsewhere(-0.2))).isEqualTo(Order.EARLIER);
+        assertThat(timing.orderOf(elsewhere(0.2))).isEqualTo(Order.LATER);
+    }
+
+    @Test
+    void oneThatWasSlewedRightDuringTheWaitDoesNot() {
+        // It was 5 s behind when the request came, at second 5 of the validators'.
+        Timing timing = waited(reading(60, 60), reading(-1, 4));
+
+        assertThat(timing.revision().value()).isGreaterThanOrEqualTo(date(5).value());
     }
 
     @ParameterizedTest
@@ -100,21 +118,15 @@ class TimingTest {
     @ParameterizedTest
     @CsvSource({"-11,EARLIER", "-5,UNKNOWN"})
     void soMayWhatWasSaidWhileItLayInASocket(double second, Order order) {
-        Caller late = new Caller() {
-            @Override
-            public Moment given() {
-                return GIVEN;
-            }
-
-            @Override
-            public Duration heldUp() {
-                return Duration.ofSeconds(10);
-            }
-        };
-
-        Timing timing = new Timing(late, GIVEN, List.of(reading(0, 0)), () -> Stream.of(reading(-1, -1)), true);
+        Timing timing = new Timing(
+                arrival(Duration.ofSeconds(10)), GIVEN, List.of(reading(0, 0)), () -> Stream.of(reading(-1, -1)), true);
 
         assertThat(timing.orderOf(elsewhere(second))).isEqualTo(order);
+    }
+
+    @Test
+    void aWordThatIsAheadOfAnEarlyDateIsNotTakenForAWrongClocks() {
+        assertThat(waited(reading(0, 0)).orderOf(elsewhere(5))).isEqualTo(Order.LATER);
     }
 
     @Test
@@ -122,8 +134,16 @@ class TimingTest {
         assertThat(waited(reading(1, 1)).orderOf(elsewhere(86_400))).isEqualTo(Order.EARLIER);
     }
 
+    private static Arrival arrival(Duration heldUp) {
+        return new Arrival(Optional.empty(), NUMBER, GIVEN, heldUp, null);
+    }
+
+    private static Origin numbered(long number, Moment given) {
+        return new Origin(given, Optional.of(number), Optional.empty());
+    }
+
     private static Timing waited(TimeBounds reading, TimeBounds... foldersReads) {
-        return new Timing(() -> GIVEN, reading.at(), List.of(reading), () -> Stream.of(foldersReads), true);
+        return new Timing(arrival(Duration.ZERO), reading.at(), List.of(reading), () -> Stream.of(foldersReads), true);
     }
 
     private static TimeBounds reading(double bySecondOfTheMachine, double second) {

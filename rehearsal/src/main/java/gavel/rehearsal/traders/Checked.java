@@ -3,6 +3,8 @@ package gavel.rehearsal.traders;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.clock.Moment;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Arrival;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Caller;
@@ -29,15 +31,17 @@ final class Checked implements Caller {
     /** A cold command is timely if it is due so long before the close. */
     private static final Duration LONG = Duration.ofSeconds(2);
 
-    private final Moment given = Moment.now();
+    private final Arrival arrival;
     private final Map<String, Long> msUntil = new LinkedHashMap<>();
     private Digest slot = Digest.ZERO;
 
-    private Checked() {}
+    private Checked(Arrival arrival) {
+        this.arrival = arrival;
+    }
 
     /** Blocks until it has its answer. */
-    static Told give(Supplier<Bids> find, Instruction instruction) {
-        Checked command = new Checked();
+    static Told give(AccountFolder folder, Supplier<Bids> find, Instruction instruction) {
+        Checked command = new Checked(folder.arrive());
         Told told = command.send(find, instruction);
         if (command.passed("answer").compareTo(LONG) > 0) {
             LOG.warn(
@@ -52,14 +56,14 @@ final class Checked implements Caller {
     }
 
     private Duration passed(String step) {
-        Duration age = given.until(Moment.now());
+        Duration age = arrival.given().until(Moment.now());
         msUntil.put(step, age.toMillis());
         return age;
     }
 
     @Override
-    public Moment given() {
-        return given;
+    public Arrival arrival() {
+        return arrival;
     }
 
     @Override
@@ -72,7 +76,7 @@ final class Checked implements Caller {
         Request request = instruction.bid().withdraws()
                 ? new Request.Withdraw(List.of(BidName.onLine(instruction.lot(), instruction.line())))
                 : new Request.Place(List.of(instruction.wish()));
-        try {
+        try (arrival) {
             Bids bids = NotSent.retrying(Futures.PATIENCE, find);
             var _ = passed("read");
             return told(NotSent.retrying(

@@ -86,7 +86,7 @@ final class Commands implements Account {
     private Told run(Instruction instruction) {
         return launcher.filter(_ -> !instruction.bid().withdraws())
                 .map(real -> real.place(folder, instruction))
-                .orElseGet(() -> cold(trader -> Checked.give(() -> find(trader), instruction)));
+                .orElseGet(() -> cold(trader -> Checked.give(trader.folder(), () -> find(trader), instruction)));
     }
 
     private Bids find(Trader trader) {
