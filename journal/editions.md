@@ -60,6 +60,7 @@ These days have about twice the faults, and only about one entry in six gets a r
 
 An auction of `v6` takes only entries that name their line, have a revision of at least 2^17, and have no condition. Validators refuse any other as `outdated_entry`, and vote for no batch that has one.
 So liars cannot bring one into a cut, and an audit fails if it finds one there. An entry's mark is only a label, which no rule reads. Those are all the changes from `v5`, beside amendments.
+An auction of `v7` is the same. That edition changes only [the rules for orders](turns-of-orders.md#what-needed-the-edition).
 
 An auction keeps [the edition](../docs/ledger.md#editions-of-the-rules) under which it was listed, for its close and for every audit. One of `v4` or `v5` takes today's entries, and these too:
 

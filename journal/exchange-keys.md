@@ -31,10 +31,11 @@ A root of k of n can take hours to gather, and the thief has minutes. So a key m
 
 ## What is left
 
-- `credit` takes one signature, so a stolen `money` key can fund an accomplice's bids. Getting the money out takes two.
-- A stolen `market` key can cancel auctions, and curtail settled ones with refunds up to what they charged. The audit shows both, and nothing undoes them.
-- A granted key can overtake a waiting draft with a `Drop`, until it is revoked.
-- A validator that is cut off honours a revoked key's pass for an export until it hears of the revocation. A liar always could.
+- A stolen `market` key can cancel auctions. The audit shows that, and nothing undoes it.
+- A granted key can overtake a waiting draft of its own role with a `Drop`, until it is revoked.
+- A validator that is cut off shows balances to a revoked key until it hears of the revocation, since it cannot tell that from an outage. A liar always could.
+
+7.0.0 ended the rest: [credits and refunds by one key](bugs/one-key-makes-money.md), [drops across roles](bugs/one-key-holds-up-other-orders.md) and [exports from a validator that is cut off](bugs/revoked-exchange-key-reads-on.md).
 
 ## Tried on real processes
 

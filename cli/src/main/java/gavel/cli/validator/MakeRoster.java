@@ -2,6 +2,7 @@ package gavel.cli.validator;
 
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.client.exchange.Imports;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
@@ -10,7 +11,6 @@ import gavel.protocol.file.Presence;
 import gavel.wire.MalformedException;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -90,7 +90,7 @@ final class MakeRoster extends Action {
         if (!hex.matches("\\p{XDigit}{64}")) {
             throw new IllegalArgumentException("--exchange takes the exchange's public key, which is 64 hex digits");
         }
-        return VerifyingKey.fromBytes(HexFormat.of().parseHex(hex));
+        return Imports.key(hex);
     }
 
     private static IllegalArgumentException missing(String option) {

@@ -118,6 +118,10 @@ public final class Imports {
         if (!hex.matches("\\p{XDigit}{64}")) {
             throw new IllegalArgumentException(Texts.quote(hex) + " is not a public key of 64 hex digits");
         }
-        return VerifyingKey.fromHex(hex.toLowerCase(Locale.ROOT));
+        VerifyingKey key = VerifyingKey.fromHex(hex.toLowerCase(Locale.ROOT));
+        if (key.hasSmallOrder()) {
+            throw new IllegalArgumentException(hex + " is nobody's own key, since anyone can sign under it");
+        }
+        return key;
     }
 }

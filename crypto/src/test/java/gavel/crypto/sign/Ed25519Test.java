@@ -89,6 +89,12 @@ class Ed25519Test {
         assertVerdictsAlsoWithTables(claims, 196);
     }
 
+    @Test
+    void theKeysUnderWhichAnyoneCanSignAreKnown() {
+        assertThat(SMALL_ORDER).map(VerifyingKey::fromBytes).allMatch(VerifyingKey::hasSmallOrder);
+        assertThat(SigningKey.generate(random).verifyingKey().hasSmallOrder()).isFalse();
+    }
+
     /** A check without the cofactor would accept some of these, and which ones would differ in a batch. */
     @Test
     void acceptsPointsOfMixedOrder() {
