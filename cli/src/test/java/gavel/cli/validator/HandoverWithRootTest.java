@@ -22,7 +22,7 @@ class HandoverWithRootTest {
     @Test
     void theNextRostersKeySignsOnlyTheInheritance(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
-            Map<String, String> keys = Stream.of("first", "next", "x", "y", "money")
+            Map<String, String> keys = Stream.of("first", "next", "x", "y", "money", "later")
                     .collect(Collectors.toMap(
                             name -> name,
                             name -> admin.ok("exchange create-key @" + name + ".key")
@@ -53,6 +53,15 @@ class HandoverWithRootTest {
             assertThat(admin.ok("exchange keys" + OLD)).contains("2 of its 2 keys", keys.get("x"), keys.get("next"));
             assertThat(admin.ok("audit handover --key @money.key --chain @1.json --next-chain @2.json" + OLD))
                     .contains("1 HandOver", "PASSED");
+
+            admin.ok("exchange grant-key later " + keys.get("later") + " --role read --draft @later.order" + OLD);
+            send(admin, "later", "", "x", "y");
+            admin.ok("exchange revoke-key money --key @money.key" + OLD);
+            String again = "audit handover --chain @3.json --next-chain @4.json" + OLD;
+            assertThat(admin.gavel(again + " --key @money.key").text())
+                    .contains("revoked")
+                    .doesNotContain("PASSED");
+            assertThat(admin.ok(again + " --key @later.key")).contains("PASSED");
         }
     }
 

@@ -1,9 +1,11 @@
 package gavel.node.api;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Names;
 import gavel.protocol.api.Pass;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -20,10 +23,13 @@ final class Access {
 
     /** Whom a route is for. */
     enum Audience {
-        /** The pass of any of the exchange's keys. A route that names no audience has this one. */
+        /** The pass of any of the exchange's keys, as far as this process can tell in an outage. A route that names no audience has this one. */
         EXCHANGE,
 
-        /** The same, or that of this validator's own identity, which its spare has. */
+        /** The same, and also while the process recovers, for what an urgent order needs. */
+        SIGNER,
+
+        /** The exchange's, once a quorum has shown that the key still works, as for the next two. Or that of this validator's own identity, which its spare has. */
         FOLLOWER,
 
         /** The exchange's, or for the final state that of the next cluster's roster, until that cluster has taken over. */
@@ -69,6 +75,7 @@ final class Access {
             case ANYONE, OWNER -> route.run();
             case ACCOUNT -> asAccount(request, start);
             case EXCHANGE -> asExchange(request, start);
+            case SIGNER -> asSigner(request, start);
             case FOLLOWER -> asFollower(request, start);
             case HEIR -> asHeir(request, start);
             case AUDITOR -> asAuditor(request, start);
@@ -84,30 +91,27 @@ final class Access {
                         request,
                         pass,
                         Pass.LIFE,
-                        () -> withLedger(request, () -> {
-                            if (isExchange(pass)) {
-                                step.accept(_ -> true);
-                                return;
-                            }
-                            // A row with no name has no amount either. It may be the reader's, under a key that this
-                            // auction does not take.
-                            laterBars.asOwner(
-                                    request,
-                                    pass.key(),
-                                    KeyObjections.objection(backend.ledger(), request.auction(), pass.key()),
-                                    own -> step.accept(account -> account.equals(own.name()) || account.isEmpty()));
-                        })));
+                        () -> ifExchange(
+                                request,
+                                pass,
+                                ExchangeKeys::mayRead,
+                                () -> asCurrentExchange(request, pass, () -> step.accept(_ -> true)),
+                                () -> {
+                                    // A row with no name has no amount either. It may be the reader's, under a key that
+                                    // this
+                                    // auction does not take.
+                                    laterBars.asOwner(
+                                            request,
+                                            pass.key(),
+                                            KeyObjections.objection(backend.ledger(), request.auction(), pass.key()),
+                                            own -> step.accept(
+                                                    account -> account.equals(own.name()) || account.isEmpty()));
+                                })));
     }
 
     private void asAuditor(Request request, Runnable step) {
-        BiConsumer<Pass, Duration> check = (pass, life) -> verify(request, pass, life, () -> {
-            // An urgent order needs some of these reads without a quorum.
-            if (isExchange(pass)) {
-                step.run();
-            } else {
-                asCurrentExchange(request, pass, step);
-            }
-        });
+        BiConsumer<Pass, Duration> check =
+                (pass, life) -> verify(request, pass, life, () -> asCurrentExchange(request, pass, step));
         if (request.namesAuction()) {
             // The longer life is for finishing an export, so it reaches no auction that closed later.
             unlessPublic(
@@ -127,11 +131,7 @@ final class Access {
                 request,
                 pass,
                 Pass.LIFE,
-                () -> withLedger(request, () -> {
-                    if (backend.ledger().exchangeKeys().seesDeposits(pass.key())) {
-                        step.run();
-                        return;
-                    }
+                () -> ifExchange(request, pass, ExchangeKeys::seesDeposits, step, () -> {
                     refuse(KeyObjections.objection(backend.ledger(), name, pass.key()));
                     laterBars.asOwner(request, pass.key(), Optional.empty(), _ -> step.run());
                 }));
@@ -139,7 +139,18 @@ final class Access {
 
     private void asExchange(Request request, Runnable step) {
         Pass pass = pass(request, "");
-        verify(request, pass, Pass.LIFE, () -> asCurrentExchange(request, pass, step));
+        verify(request, pass, Pass.LIFE, () -> ifExchange(request, pass, ExchangeKeys::mayRead, step, Access::forbid));
+    }
+
+    private void asSigner(Request request, Runnable step) {
+        Pass pass = pass(request, "");
+        verify(request, pass, Pass.EXPORT_LIFE, () -> {
+            if (backend.ledger().exchangeKeys().mayRead(pass.key())) {
+                step.run();
+            } else {
+                ifExchange(request, pass, ExchangeKeys::mayRead, step, Access::forbid);
+            }
+        });
     }
 
     private void asFollower(Request request, Runnable step) {
@@ -147,7 +158,7 @@ final class Access {
         if (pass.key().equals(backend.validator().self().identity().verifyingKey())) {
             verify(request, pass, Pass.LIFE, step);
         } else {
-            asExchange(request, step);
+            verify(request, pass, Pass.LIFE, () -> asCurrentExchange(request, pass, step));
         }
     }
 
@@ -170,15 +181,41 @@ final class Access {
                 }));
     }
 
+    /** For the log and for confidential bids. A process that is cut off would show them to a key that was revoked meanwhile. */
     private void asCurrentExchange(Request request, Pass pass, Runnable step) {
-        withLedger(request, () -> {
-            if (!isExchange(pass)) {
-                throw new Problem(
-                        Problem.Kind.FORBIDDEN,
-                        "only the exchange may read this, with a key that is not revoked or replaced");
-            }
-            step.run();
-        });
+        CurrentLedger.readWithQuorum(
+                backend,
+                request,
+                () -> onceApplied(request, () -> judge(request, pass, ExchangeKeys::mayRead, step, Access::forbid)));
+    }
+
+    private void ifExchange(
+            Request request,
+            Pass pass,
+            BiPredicate<ExchangeKeys, VerifyingKey> right,
+            Runnable step,
+            Runnable otherwise) {
+        withLedger(request, () -> judge(request, pass, right, step, otherwise));
+    }
+
+    /** Runs one of the two on the core's thread. A trader's key costs no question about the exchange's. */
+    private void judge(
+            Request request,
+            Pass pass,
+            BiPredicate<ExchangeKeys, VerifyingKey> right,
+            Runnable step,
+            Runnable otherwise) {
+        if (backend.ledger().account(pass.key()).isPresent()
+                && !backend.ledger().exchangeKeys().knows(pass.key())) {
+            otherwise.run();
+        } else {
+            laterBars.withExchangeKeys(request, keys -> (right.test(keys, pass.key()) ? step : otherwise).run());
+        }
+    }
+
+    private static void forbid() {
+        throw new Problem(
+                Problem.Kind.FORBIDDEN, "only the exchange may read this, with a key that is not revoked or replaced");
     }
 
     /** For a request that was admitted as the exchange's. */
@@ -251,8 +288,12 @@ final class Access {
 
     /** Runs {@code step} on the core's thread, once the ledger is as new as the request needs. */
     private void withLedger(Request request, Runnable step) {
+        CurrentLedger.read(backend, request, () -> onceApplied(request, step));
+    }
+
+    private void onceApplied(Request request, Runnable step) {
         Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
-        CurrentLedger.readWhen(backend, request, () -> hasApplied(after), CATCH_UP_MS, () -> {
+        backend.onCoreWhen(request, () -> hasApplied(after), CATCH_UP_MS, () -> {
             if (backend.ledger().awaitsInheritance()) {
                 throw new Problem(Problem.Kind.NOT_FOUND, Refusal.NOT_INHERITED.explanation());
             }
@@ -265,10 +306,6 @@ final class Access {
 
     private boolean hasApplied(Optional<Digest> endOf) {
         return endOf.map(auction -> backend.ledger().ended(auction).isPresent()).orElse(true);
-    }
-
-    private boolean isExchange(Pass pass) {
-        return backend.ledger().exchangeKeys().mayRead(pass.key());
     }
 
     private static void refuse(Optional<Problem> objection) {

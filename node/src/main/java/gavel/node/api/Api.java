@@ -120,7 +120,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.order(":order"), exchange::standing).openTo(ANYONE),
                 get(Urls.HEIGHT, exchange::height).openTo(ANYONE),
                 get(Urls.SIGNED_HEIGHT, exchange::signedHeight).openTo(ANYONE),
-                get(Urls.CANCELLATIONS, exchange::latestCommit).openTo(AUDITOR),
+                get(Urls.CANCELLATIONS, exchange::latestCommit).openTo(Access.Audience.SIGNER),
                 post(Urls.CANCELLATIONS, exchange::hold).openTo(ANYONE),
                 get(Urls.EXCHANGE_KEYS, exchange::exchangeKeys).openTo(ANYONE),
                 get(Urls.PAYOUTS, exchange::payouts),

@@ -14,13 +14,24 @@ final class CurrentLedger {
      * cannot be known for want of a quorum, the reply says so.
      */
     static void read(Backend backend, Request request, Runnable step) {
+        read(backend, request, step, () -> {
+            request.incoming().markWithoutQuorum();
+            step.run();
+        });
+    }
+
+    /** The same, but with no quorum the request fails. */
+    static void readWithQuorum(Backend backend, Request request, Runnable step) {
+        read(backend, request, step, () -> {
+            throw new Problem(Problem.Kind.NOT_READY, "with no quorum, it cannot tell whether this key may still read");
+        });
+    }
+
+    private static void read(Backend backend, Request request, Runnable step, Runnable withoutQuorum) {
         Consumer<Freshness> answer = freshness -> {
             switch (freshness) {
                 case CURRENT -> request.guard(step);
-                case WITHOUT_QUORUM -> {
-                    request.incoming().markWithoutQuorum();
-                    request.guard(step);
-                }
+                case WITHOUT_QUORUM -> request.guard(withoutQuorum);
                 case BEHIND ->
                     request.fail(new Problem(Problem.Kind.NOT_READY, "it cannot tell that its log is up to date"));
             }

@@ -4,19 +4,24 @@ import gavel.client.Client;
 import gavel.client.Network;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Account;
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A log that was handed over hears of no later key, revocation or suspension. So before it lets a key read an account's affairs, its
+ * A log that was handed over hears of no later key, revocation or suspension. So before it lets a key read anything private, its
  * process asks the cluster that has the accounts now, as any client would. Thread-safe.
  */
 final class LaterBars implements AutoCloseable {
@@ -28,6 +33,9 @@ final class LaterBars implements AutoCloseable {
 
     /** Anyone can make a key, so few questions about unknown ones go to the present cluster at once. */
     private final Semaphore strangers = new Semaphore(8);
+
+    private CompletableFuture<?> lastQuestion = CompletableFuture.completedFuture(true);
+    private @Nullable CompletableFuture<ExchangeKeys> nextQuestion;
 
     LaterBars(Backend backend) {
         this.backend = backend;
@@ -58,6 +66,53 @@ final class LaterBars implements AutoCloseable {
         });
     }
 
+    /** Gives {@code step} the exchange's keys as they are now. Both run on the core's thread. Without an answer the request fails. */
+    void withExchangeKeys(Request request, Consumer<ExchangeKeys> step) {
+        Ledger ledger = backend.ledger();
+        ExchangeKeys own = ledger.exchangeKeys();
+        if (ledger.successor().isEmpty()) {
+            step.accept(own);
+            return;
+        }
+        long height = ledger.height();
+        backend.slowly(request, () -> answer(request, askForKeys(latest(height), own), step));
+    }
+
+    /** One question is under way at a time. Its answer may be older than a request that comes meanwhile, so all those share the next. */
+    private synchronized CompletableFuture<ExchangeKeys> askForKeys(Client latest, ExchangeKeys own) {
+        if (nextQuestion == null) {
+            nextQuestion = lastQuestion.exceptionally(_ -> null).thenComposeAsync(_ -> {
+                synchronized (this) {
+                    nextQuestion = null;
+                }
+                return exchangeKeys(latest, own).orTimeout(Limits.LONGEST_WAIT_MS, TimeUnit.MILLISECONDS);
+            });
+            lastQuestion = nextQuestion;
+        }
+        return nextQuestion;
+    }
+
+    /** Until a cluster has taken over, the keys are those of the one before. */
+    private CompletableFuture<ExchangeKeys> exchangeKeys(Client client, ExchangeKeys own) {
+        Function<Client, CompletableFuture<ExchangeKeys>> keys =
+                it -> it.orders().keys(Optional.empty());
+        return client.reader()
+                .handover()
+                .thenComposeAsync(proof -> proof.isPresent()
+                        ? exchangeKeys(follow(proof.get().successor(client.cluster())), own)
+                        : client.reader()
+                                .awaitsInheritance()
+                                .thenCompose(awaits -> awaits
+                                        ? before(client)
+                                                .map(keys)
+                                                .orElseGet(() -> CompletableFuture.completedFuture(own))
+                                        : keys.apply(client)));
+    }
+
+    private synchronized Optional<Client> before(Client client) {
+        return Optional.of(clients.indexOf(client) - 1).filter(at -> at >= 0).map(clients::get);
+    }
+
     /** Runs {@code step} if the key is in the next cluster's roster, and that cluster has yet to take over. */
     void ifHeir(Request request, VerifyingKey key, Runnable step, Runnable otherwise) {
         long height = backend.ledger().height();
@@ -81,16 +136,17 @@ final class LaterBars implements AutoCloseable {
             if (!strangers.tryAcquire(places)) {
                 throw cannotAsk();
             }
-            var _ = barredKey(client, key).whenComplete((now, failure) -> {
-                strangers.release(places);
-                backend.onCore(request, () -> {
-                    if (failure != null) {
-                        throw cannotAsk();
-                    }
-                    step.accept(now);
-                });
-            });
+            answer(request, barredKey(client, key).whenComplete((_, _) -> strangers.release(places)), step);
         });
+    }
+
+    private <T> void answer(Request request, CompletableFuture<T> asked, Consumer<T> step) {
+        var _ = asked.whenComplete((now, failure) -> backend.onCore(request, () -> {
+            if (failure != null) {
+                throw cannotAsk();
+            }
+            step.accept(now);
+        }));
     }
 
     private static Problem cannotAsk() {
