@@ -1,10 +1,10 @@
-# A border's book does not end the same desk's earlier bid that still waits
+# A border's book does not end its own folder's earlier bid that is held up
 
-**Found by** an independent model tester of the desk.
+**Found by** an independent model tester of the clients.
 
-**How it showed.** In an outage a bid of 1,900 waited at the desk with a ticket. Three seconds later a program set that border's book without it. Both were confirmed, and the bid stood beside the book.
-A whole book stops it, and the manual excepts only a bid from another machine.
+**How it showed.** `bid send` waited for its file from a pipe, and a later `bid set --border` in the same folder went first. The earlier bid of 1,900 was then placed beside the book.
+A whole book stops it, and the manual excepts only a bid from another machine. In 6.0.0 a bid that waited at the desk through an outage did the same. A book now takes its turn behind that one.
 
-**Cause.** A call with no ticket does not wait for those with one. `Booking` leaves no word on a line that it has not seen, so the earlier bid meets nothing that is later.
+**Cause.** `Booking` leaves no word on a line that it has not seen, so an earlier bid that the book has passed meets nothing later.
 
 **Test.** `OverlapsInOneFolderTest.aBordersBookEndsItsFoldersEarlierBidThatStillWaited`, which is expected to fail.

@@ -4,6 +4,6 @@
 
 **How it showed.** In a short outage `bid set` waited with revision 2, for 10 MW, and a retry of revision 1, for 400 MW, began two seconds later. Both got A01, and the 400 MW stood.
 
-**Cause.** `Revisions.claim` compares revisions once, in whichever order the commands wake. If revision 1 is first, both pass, and the command that began later wins.
+**Cause.** `RevisionClaim.make` compares revisions once, in whichever order the commands wake. If revision 1 is first, both pass, and the command that began later wins.
 
 **Test.** `OverlapsInOneFolderTest.aDocumentDoesNotOverrideTheLaterRevisionThatWasSentMeanwhile`, which is expected to fail.

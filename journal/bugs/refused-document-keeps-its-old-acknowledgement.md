@@ -4,6 +4,6 @@
 
 **How it showed.** After a postponement the same bid document was set again, and stopped for the new range. No bid stood, and its acknowledgement still said A01.
 
-**Cause.** `Revisions` does not note the listing. So `Submission` takes the document for a repeat whose first sending may still count, and leaves the file alone.
+**Cause.** `RevisionClaim` does not note the listing. So `Submission` takes the document for a repeat whose first sending may still count, and leaves the file alone.
 
 **Test.** `PostponedDocumentTest`, which is expected to fail.
