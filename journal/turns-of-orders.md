@@ -20,6 +20,8 @@ Beside a stream that keeps 20 orders waiting, a cut, a settlement, a credit and 
 The leader's choice was only half of it. Voters withheld their votes from a cut for any held order that was dated before its close, even an amendment of another auction, or a bar that an earlier shard's cut had already made late.
 Neither ever became overdue, so a backdated stream held the cut for good. An order now races a cut only while it can still reach an auction with that close.
 
+Changes of lots go ahead of their auction's cancellation, so a stream of them kept that waiting until the close. A holder now takes no more once the log has moved since the cancellation came.
+
 A first plan let held orders into the pool past its limit. Amendments that replace each other would then have grown it without bound, so the leader reads both, and the pool only spreads them.
 
 The ledger's memory was a third way in. It forgot the order with the earliest date, and then refused all that was signed before that one's block. One backdated order thus ended every waiting order and draft.

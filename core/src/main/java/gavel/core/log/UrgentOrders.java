@@ -53,7 +53,11 @@ final class UrgentOrders {
         /** An amendment's is the hash of all its lots. */
         final Digest topic;
 
-        Held(Verified<?> verified, Order order, Source source) {
+        /** The log's height when it came, or when this process started. */
+        final long since;
+
+        Held(Verified<?> verified, Order order, Source source, long since) {
+            this.since = since;
             this.verified = verified;
             this.order = order;
             this.source = source;
@@ -101,7 +105,7 @@ final class UrgentOrders {
                 .toList();
         if (rivals.size() < MAX_HELD
                 && rivals.stream().mapToInt(old -> old.verified.bytes()).sum() < MAX_HELD_BYTES
-                && held.stream().noneMatch(other -> replaces(other, fresh))) {
+                && held.stream().noneMatch(other -> replaces(other, fresh) || hasWaitedFor(other, order))) {
             held.add(fresh);
             stored.add(fresh);
             STORED.put(store, order, placeOf(order));
@@ -113,6 +117,11 @@ final class UrgentOrders {
     private static boolean sharePlaces(Held one, Held other) {
         boolean isFinal = one.order.instruction() instanceof Instruction.Cancel || revokesKey(one.order);
         return one.source.equals(other.source) && (!isFinal || one.topic.equals(other.topic));
+    }
+
+    /** Changes of lots go ahead of their auction's cancellation. Once the log moves, no more do, or a stream would keep it waiting. */
+    private boolean hasWaitedFor(Held cancellation, Order order) {
+        return cancellation.since < ledger.height() && cancelsItsAuction(new Body(List.of(cancellation.order)), order);
     }
 
     /** Whether both amend, and the earlier would leave no trace once the later is logged. */
@@ -231,7 +240,7 @@ final class UrgentOrders {
     }
 
     private Held held(Verified<?> verified, Order order) {
-        return new Held(verified, order, Source.of(order, cluster, ledger));
+        return new Held(verified, order, Source.of(order, cluster, ledger), ledger.height());
     }
 
     private void forget(Held it) {

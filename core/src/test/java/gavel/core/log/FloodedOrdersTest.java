@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key gives a heap or a stream of orders, among 4 validators in two shards. Waits are counted in blocks. */
 class FloodedOrdersTest {
@@ -83,6 +84,23 @@ class FloodedOrdersTest {
                     .as(command.getClass().getSimpleName())
                     .isLessThanOrEqualTo(4);
         }
+    }
+
+    @Test
+    void norTheCancellationOfTheAuctionThatItAmends() {
+        Order cancel = market.order(new Instruction.Cancel(market.id("tomorrow"), "Storm"));
+        assertThat(blocksBeside(n -> sign(1000, amend(n)), () -> submit(cancel), () -> !ledger().wants(cancel)))
+                .isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until 10 s after the close, nothing tells a backdated bar from a timely one",
+            withExceptions = AssertionError.class)
+    void norDoBackdatedBarsHoldUpTheFirstCut() {
+        Command cut = market.close("today", 0);
+        assertThat(blocksBeside(n -> sign(1000, suspend(n)), () -> submit(cut), () -> !ledger().wants(cut)))
+                .isLessThanOrEqualTo(4);
     }
 
     @Test
