@@ -309,6 +309,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Digest"}
         name: {type: string}
+        cut: {type: array, items: {type: integer}, description: "The shards that had closed when it was cancelled, if any had."}
         closeNs: {$ref: "#/components/schemas/Time"}
         lots: {type: integer}
         stage: {type: string, enum: [open, closed, unlocked, settled, cancelled]}

@@ -134,7 +134,7 @@ In a book for one border, a row on another lot is a mistake.
 
 - It waits for a read, and withdraws the bids there that the read shows and the file lacks, and the rows there of books that may yet count. **A bid that is still on its way from another machine can stand beside it.**
 - It is an instruction for those lines alone, each of which takes an entry. Validators see which they are, and no amount bears on that.
-- While it lacks its commit, it holds up only commands on its own lots. After a cancellation it stops `bid again` only for a waiting bid that it was to change.
+- While it lacks its commit, it holds up only commands on its own lots. After a cancellation it stops `bid again`, on any machine, only for a waiting bid that it was to change.
 - A folder cannot skip such books as it skips whole ones, so it keeps and reads all their rows until a whole book is set.
 
 ### Direct instructions

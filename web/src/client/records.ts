@@ -47,6 +47,8 @@ export const AuctionInfo = record({
   /** The id of the placement that it was listed under, unless that is the roster's. */
   placement: added(Digest),
   name: text,
+  /** The shards that had their cuts when it was cancelled, if any had. */
+  cut: added(list(int)),
   closeNs: long,
   edition: added(Edition),
   lots: int,

@@ -344,6 +344,17 @@ class DirectInstructionsTest {
         });
     }
 
+    @Test
+    void aBookThatMeetsAPostponementKeepsTheOldBidsFromBeingPlacedAgain() {
+        assertSaved(bids.putBook(List.of(wish("north", 1, 390)), Consent.NONE));
+        player.postpone(Player.LOTS);
+        assertThatThrownBy(() -> Futures.join(bids.putBook(List.of(wish("north", 1, 50)), Consent.NONE)))
+                .hasMessageContaining("cancelled");
+
+        assertThat(player.run(player.home, "bid again").err()).contains("north: set your book");
+        assertThat(player.charged()).isEmpty();
+    }
+
     private static void assertSaved(CompletableFuture<Saved> answer) {
         Saved saved = Futures.join(answer);
         assertThat(saved.conclusion()).as(saved::toString).isEqualTo(Conclusion.CONFIRMED);

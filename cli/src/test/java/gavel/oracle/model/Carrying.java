@@ -34,11 +34,55 @@ record Carrying(Reading reading) {
                         .distinct()
                         .map(this::courses),
                 Stream.of(Stream.of(rest))));
+        if (booksInDoubt().anyMatch(this::isSureToEndAWaitingBid)) {
+            return Stream.of(Stop.MISFIT);
+        }
         boolean hasCutOffBook =
                 reading.world().pending(reading.given().machine()).anyMatch(it -> it.isBook() && terms.isCancelled(it));
-        return hasCutOffBook || Row.LOTS.stream().anyMatch(reading::awaitsBook)
+        return hasCutOffBook
+                        || booksInDoubt().findAny().isPresent()
+                        || Row.LOTS.stream().anyMatch(reading::awaitsBook)
                 ? Stream.concat(courses, Stream.of(Stop.MISFIT))
                 : courses;
+    }
+
+    /** It stops "if a book from any machine was unconfirmed". Other machines cannot tell one that was given up from such a book. */
+    private Stream<Instruction> booksInDoubt() {
+        return reading.world()
+                .such((it, at) ->
+                        it.isBook() && !at.arrived() && reading.terms().isCancelled(it))
+                .filter(book -> !reading.terms().isBarred(book))
+                .filter(book -> reading.world()
+                        .such((it, at) -> at.arrived() && it.place().equals(Place.BOOK))
+                        .noneMatch(it -> it.isLaterThan(book)));
+    }
+
+    /** Only a book whose commit was sent is sure to have left its rows with the validators. */
+    private boolean isSureToEndAWaitingBid(Instruction book) {
+        return book.kind() == Instruction.Kind.GIVEN
+                && book.date().leftInDoubt()
+                && reading.hoped().waiting().keySet().stream()
+                        .anyMatch(line -> book.place().covers(line)
+                                && book.isLaterThan(reading.hoped().last(line).orElseThrow()));
+    }
+
+    /** The references of the bids that were given on the lot's other lines in the new listing, and may stand. */
+    private Stream<String> referencesBeside(Place line, View view) {
+        return view.standing().entrySet().stream()
+                .filter(it ->
+                        it.getKey().lot().equals(line.lot()) && !it.getKey().equals(line))
+                .filter(it -> !view.last(it.getKey()).orElseThrow().isCopy())
+                .map(it -> it.getValue().reference())
+                .filter(reference -> !reference.isEmpty());
+    }
+
+    private boolean lacksTextOf(String reference) {
+        return reading.world()
+                .such(reading.given()::isOwn)
+                .noneMatch(it -> !it.isCopy()
+                        && it.date().references().contains(reference)
+                        && it.bids().values().stream()
+                                .anyMatch(bid -> bid.reference().equals(reference)));
     }
 
     private Stream<Course> courses(Place place) {
@@ -67,6 +111,16 @@ record Carrying(Reading reading) {
         if (copy.bids().values().stream()
                 .anyMatch(bid -> bid.ask().price() > reading.terms().highestPrice())) {
             return Stream.of(Stop.MISFIT);
+        }
+        // It stops "if a reference would stand twice", or may, for all that a folder without the texts can tell.
+        String reference = copy.bids().getOrDefault(place, Bid.NONE).reference();
+        if (referencesBeside(place, reading.hoped()).anyMatch(reference::equals)) {
+            return Stream.of(Stop.MISFIT);
+        } else if (!reference.isEmpty()
+                && reading.views()
+                        .flatMap(view -> referencesBeside(place, view))
+                        .anyMatch(other -> other.equals(reference) || (lacksTextOf(reference) && lacksTextOf(other)))) {
+            return Stream.of(Send.of(copy), Stop.MISFIT);
         }
         boolean isBid = !copy.bids().isEmpty();
         Course copied = isBid ? Send.of(copy) : new Send(List.of(copy), List.of(), Map.of(), Warning.NEVER);

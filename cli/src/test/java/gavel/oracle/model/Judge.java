@@ -180,11 +180,20 @@ public final class Judge {
                     case Stop stop
                     when stop == Stop.NO_QUORUM && (given.fault().tellsTheTime() || given.mayAskNothing()) ->
                         stopping(given, world, at);
+                    case Stop stop when stop == Stop.REFUSED -> turnedAway(given, world, at);
                     case Stop _ -> world;
                 };
                 return new Underway(reading, course, branch.in(next));
             });
         });
+    }
+
+    /** If "the cancellation turned this folder's book away", that is its last word, as an unconfirmed one is. */
+    private static World turnedAway(Given given, World world, Terms at) {
+        boolean isBehind = given.command().via() == Step.Via.BEHIND && at.listing() > 0;
+        return given.answer().words().contains("book was not set") && (isBehind || at.stage() == Terms.Stage.CANCELLED)
+                ? world.storing(List.of(given.book(isBehind ? at.earlier() : at)), given.folders())
+                : world;
     }
 
     /** A book that is not set may have sent its rows. */

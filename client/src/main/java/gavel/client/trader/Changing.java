@@ -67,6 +67,7 @@ final class Changing {
     private void put(Rows.Row row) {
         Wish wish = row.wish();
         if (claim(new BidName("", wish.lot(), "", row.id().line().toString(), wish.row()), row.id())) {
+            Carrying.copyBeside(view, row).ifPresent(why -> planner.mistake(wish.row(), why));
             planner.depositFor(wish).ifPresent(deposit -> {
                 LineView line = view.line(row.id());
                 planner.say(line, Optional.of(wish.ask()), deposit, row.mark(), wish.reference());

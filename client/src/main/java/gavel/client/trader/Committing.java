@@ -52,8 +52,12 @@ record Committing(OwnAuction auction, List<Word> members, Progress progress, Dur
                 && lacking.getFirst().against().equals(Optional.of(Reason.NO_ROOM))) {
             return sendCommit(new StoppedEmptyBooks(auction).commit().orElseThrow(() -> notSet(lacking)));
         }
-        // Its commit will never be sent, so the folder need keep neither funds nor a doubt for it.
-        learn(new Fact.Excluded(members.getFirst().slot));
+        // Its commit will never be sent, so the folder need keep neither funds nor a doubt for it. But if a
+        // cancellation stopped
+        // it, the bids from before it must not be placed again.
+        if (lacking.stream().noneMatch(fate -> fate.against().equals(Optional.of(Reason.CANCELLED)))) {
+            learn(new Fact.Excluded(members.getFirst().slot));
+        }
         throw notSet(lacking);
     }
 

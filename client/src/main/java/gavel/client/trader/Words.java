@@ -57,6 +57,7 @@ final class Words {
     private long wholeAsOfNs;
     private int completeAt = -1;
     private Edition rules = Edition.NEWEST;
+    private Optional<AuctionInfo> heard = Optional.empty();
     private boolean old;
     private boolean hasRows;
 
@@ -107,6 +108,7 @@ final class Words {
     /** Takes note of its rules, and of the lots that the exchange has withdrawn. The {@link Catalogue} is what stores them. */
     Words after(AuctionInfo info) {
         rules = info.rules();
+        heard = Optional.of(info);
         if (lines.hasMarks() != LotHistory.hasMarks(info.rules())) {
             lines.setHasMarks(LotHistory.hasMarks(info.rules()));
             holdings.touchAll();
@@ -300,6 +302,14 @@ final class Words {
     /** Whether it was listed before 6.0.0, whose clients chose a row's line by what else they knew. */
     boolean mayHaveChosenLines() {
         return !rules.has(Edition.V6);
+    }
+
+    /** Whether validators may have refused as too late an entry that they still show, now that the listing is cancelled. */
+    boolean mayHaveClosed() {
+        AuctionInfo info = heard.orElseThrow();
+        return rules.has(Edition.V7)
+                ? info.cut().orElse(List.of()).contains(shard.getAsInt())
+                : !isComplete() || lastRead.stream().anyMatch(read -> read.timeNs() >= info.closeNs());
     }
 
     Optional<Word> in(Digest slot) {

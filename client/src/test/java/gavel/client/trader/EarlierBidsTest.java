@@ -97,6 +97,28 @@ class EarlierBidsTest {
         assertThat(auction.standing()).isEqualTo(isBook ? List.of("north 300") : List.of());
     }
 
+    @Test
+    void aStepThatIsPutAfterAnUpgradeNeverStandsBesideItsCopy() {
+        Request put = new Request.Puts(List.of(Put.bid(PaperAuction.step(25, "base"))));
+        Machine bare = auction.machine();
+        main.send(place(PaperAuction.step(30, "base").onLine("1")));
+        auction.rules = Edition.NEWEST;
+        auction.postpone();
+        main.send(put);
+        for (Machine machine : List.of(main, bare)) {
+            assertThat(machine.mistakes(again())).singleElement().asString().contains("hour", "both would stand");
+        }
+
+        main.send(withdraw(main.bids().stream()
+                .filter(bid -> bid.state() == State.ACKNOWLEDGED)
+                .findFirst()
+                .orElseThrow()
+                .name()));
+        bare.send(again());
+        assertThat(auction.standing()).containsExactly("hour 30");
+        assertThat(main.mistakes(put)).singleElement().asString().contains("line 1");
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void placingAgainUnderTheNewRulesGivesWhatStood(int seed) {

@@ -14,6 +14,7 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.LotHistory;
@@ -84,6 +85,7 @@ final class PaperAuction {
 
     private final List<Listing> listings = new ArrayList<>();
     private final Map<Sent, Fact.Receipts> cut = new LinkedHashMap<>();
+    private final Set<Sent> late = new LinkedHashSet<>();
     private final Map<Digest, List<VerifyingKey>> voided = new HashMap<>();
     private long timeNs = Times.toNs(Instant.parse("2027-03-01T09:00:00Z"));
 
@@ -141,6 +143,18 @@ final class PaperAuction {
     void revokeKey() {
         voided.computeIfAbsent(id(), _ -> new ArrayList<>()).add(key.verifyingKey());
         changeKey();
+    }
+
+    /** The cut leaves out what is held. Validators keep it all the same, and only its sender hears that it was too late. */
+    void refuseAsLate(Machine sender) {
+        late.addAll(held);
+        held.clear();
+        for (Sent sent : late) {
+            if (sent.entry().isCommit(0)) {
+                sender.facts(id()).add(new Fact.Found(sent.entry(), "", Optional.empty(), false));
+            }
+            sender.facts(id()).add(new Fact.TurnedAway(sent.entry().slot(id(), 0, 0), Reason.CLOSED));
+        }
     }
 
     void arrive() {
@@ -419,6 +433,10 @@ final class PaperAuction {
                         all.add(receipt);
                     }
                 });
+                late.stream()
+                        .filter(sent -> sent.auction().equals(id))
+                        .forEach(sent -> all.addAll(new Sealing(CLUSTER, id, 0, keys.reversed(), Prepared::signed)
+                                .readBack(sent.entry(), listing)));
                 facts.put(id, new ArrayList<>(all));
             }
         }
@@ -446,8 +464,21 @@ final class PaperAuction {
         }
 
         private AuctionInfo info(Listing listing) {
-            return new AuctionInfo(listing.id(CLUSTER), "day", Long.MAX_VALUE, 3, Stage.OPEN, Optional.empty())
-                    .under(rulesOf.get(listing));
+            Digest id = listing.id(CLUSTER);
+            Optional<List<Integer>> hadItsCut = Optional.of(List.of(0))
+                    .filter(_ -> late.stream().anyMatch(sent -> sent.auction().equals(id)));
+            return new AuctionInfo(
+                    id,
+                    Optional.empty(),
+                    "day",
+                    hadItsCut,
+                    Long.MAX_VALUE,
+                    rulesOf.get(listing).field(),
+                    3,
+                    Optional.empty(),
+                    Stage.OPEN,
+                    Optional.empty(),
+                    Optional.empty());
         }
 
         private List<Fact> facts(Digest auction) {

@@ -55,6 +55,7 @@ class FullLedgerTest {
                 .mapToObj(i -> new Ended(
                         new Digest(i, 0, 0, 0),
                         "day-" + i,
+                        Optional.empty(),
                         1,
                         Optional.empty(),
                         1,

@@ -11,6 +11,7 @@ import gavel.core.TestCluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -145,6 +146,18 @@ class LedgerTest {
         close("day");
         assertThat(day.stage()).isEqualTo(Stage.CANCELLED);
         assertThat(day.closeEntry()).isEmpty();
+    }
+
+    @Test
+    void aCancelledAuctionSaysWhichShardsHadTheirCuts() {
+        Auction early = list("early");
+        order(new Instruction.Cancel(early.id(), "storm"));
+        Auction late = list("late");
+        apply(market.close("late", 1));
+        order(new Instruction.Cancel(late.id(), "storm"));
+
+        assertThat(AuctionInfo.of(ledger, early.id()).cut()).isEmpty();
+        assertThat(AuctionInfo.of(ledger, late.id()).cut()).contains(List.of(1));
     }
 
     @Test

@@ -54,6 +54,7 @@ class RefillTest {
                         List.of(new Ended(
                                 AUCTION,
                                 "monday",
+                                Optional.empty(),
                                 0,
                                 Optional.empty(),
                                 1,

@@ -1001,6 +1001,7 @@ components:
         id: {$ref: "#/components/schemas/Digest"}
         placement: {$ref: "#/components/schemas/Digest"}
         name: {type: string}
+        cut: {type: array, items: {type: integer}}
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
         edition: {$ref: "#/components/schemas/Edition"}
         lots: {type: integer}
@@ -1334,6 +1335,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Digest"}
         name: {type: string}
+        cut: {type: array, items: {type: integer}}
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
         changes: {$ref: "#/components/schemas/Capacity"}
         lots: {type: integer}

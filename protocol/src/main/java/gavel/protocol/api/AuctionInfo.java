@@ -18,6 +18,7 @@ import java.util.Optional;
  * listing from anyone.
  *
  * @param placement the id of the one that it was listed under, unless that is the roster's
+ * @param cut as in {@link Ended}. Only a shard with a cut has refused any entry as too late
  * @param edition that of its rules, which never changes. Read it with {@link #rules}
  * @param changes its amendments and curtailments, if there are any. Read them with {@link #capacity}
  * @param withdrawn the positions of the lots that the exchange has taken out, in rising order, if there are any
@@ -27,6 +28,7 @@ public record AuctionInfo(
         Digest id,
         @Added Optional<Digest> placement,
         String name,
+        @Added Optional<List<Integer>> cut,
         long closeNs,
         @Added Optional<Edition> edition,
         int lots,
@@ -35,8 +37,8 @@ public record AuctionInfo(
         @Added Optional<List<Integer>> withdrawn,
         Optional<String> reason) {
     public AuctionInfo {
-        if (lots < 0) {
-            throw new IllegalArgumentException("an auction of " + lots + " lots");
+        if (lots < 0 || closeNs < 0) {
+            throw new IllegalArgumentException("an auction of " + lots + " lots that closes at " + closeNs);
         }
     }
 
@@ -51,7 +53,7 @@ public record AuctionInfo(
             Stage stage,
             Optional<List<Integer>> withdrawn,
             Optional<String> reason) {
-        this(id, Optional.empty(), name, closeNs, edition, lots, changes, stage, withdrawn, reason);
+        this(id, Optional.empty(), name, Optional.empty(), closeNs, edition, lots, changes, stage, withdrawn, reason);
     }
 
     public AuctionInfo(Digest id, String name, long closeNs, int lots, Stage stage, Optional<String> reason) {
@@ -66,6 +68,7 @@ public record AuctionInfo(
                     id,
                     ledger.placements().of(id).placementId(),
                     ended.name(),
+                    ended.cut(),
                     ended.closeNs(),
                     ledger.rules(ended).field(),
                     ended.lots(),
@@ -82,6 +85,7 @@ public record AuctionInfo(
                 auction.id(),
                 auction.cluster().placementId(),
                 listing.name(),
+                Optional.empty(),
                 listing.closeNs(),
                 auction.rules().field(),
                 listing.lots().size(),
@@ -96,7 +100,8 @@ public record AuctionInfo(
     }
 
     public AuctionInfo under(Edition rules) {
-        return new AuctionInfo(id, placement, name, closeNs, rules.field(), lots, changes, stage, withdrawn, reason);
+        return new AuctionInfo(
+                id, placement, name, cut, closeNs, rules.field(), lots, changes, stage, withdrawn, reason);
     }
 
     /** Whether the exchange has taken out the lot at this position in the listing. */

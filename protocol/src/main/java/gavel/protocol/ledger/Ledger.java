@@ -522,6 +522,7 @@ public final class Ledger {
         auctions.record(new Ended(
                 auction.id(),
                 listing.name(),
+                cancelled.flatMap(_ -> Ended.cutOf(auction)),
                 listing.closeNs(),
                 auction.capacity().field(),
                 listing.lots().size(),
