@@ -106,11 +106,11 @@ final class BookLife {
         }
     }
 
-    /** A folder whose own book is unconfirmed is told to set one instead. */
+    /** After a book that is unconfirmed, it is told to set one instead. */
     private void again(Path folder) {
         Ran ran = player.run(folder, "bid again");
         if (ran.exit() == Exit.BAD_INPUT.code()) {
-            assertThat(ran.err()).as(player::story).contains("nothing was sent: a book from this folder");
+            assertThat(ran.err()).as(player::story).containsPattern("nothing was sent: a book (from this folder|was unconfirmed)");
             set(folder, Set.of());
         } else {
             assertThat(ran.err()).as(player::story).doesNotContain("Not ");

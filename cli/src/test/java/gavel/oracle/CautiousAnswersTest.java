@@ -85,9 +85,6 @@ class CautiousAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a revoked book's rows do not say whether it was whole",
-            withExceptions = AssertionError.class)
     void aBidThatARevokedBookHadEndedIsPastInAFolderThatFirstReadsAfterTheClose() {
         check("""
                 main> place DE 40x80
@@ -99,9 +96,6 @@ class CautiousAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its withdrawal is void too, and on the new key's line",
-            withExceptions = AssertionError.class)
     void aVoidStepThatWasWithdrawnStaysPastAfterASuspension() {
         check("""
                 main> place DE 20x60 peak

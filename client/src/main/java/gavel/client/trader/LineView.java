@@ -257,9 +257,9 @@ final class LineView {
         List<Word> nearestFirst = words.subList(0, Math.max(0, at)).reversed();
         Optional<Word> ending =
                 nearestFirst.stream().filter(later -> ends(later, word)).findFirst();
-        // A void entry's row does not say whether the trader had taken it back.
+        // A void entry's row does not say whether the trader had taken it back, nor whether a commit counted.
         boolean putOut = word.status().filter(LineView::meansPutOut).isPresent()
-                || (word.isVoided() && nearestFirst.stream().anyMatch(later -> later.isProven() && ends(later, word)));
+                || (word.isVoided() && nearestFirst.stream().anyMatch(later -> (later.isProven() || later.isCommit()) && ends(later, word)));
         if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
             return State.REVEALED;
         } else if (at < 0) {

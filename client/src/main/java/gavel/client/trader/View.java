@@ -234,13 +234,18 @@ final class View {
         return voidOn(lot).stream()
                 .filter(line -> Stream.concat(
                                 Stream.of(line.id()), line.shown().stream().flatMap(references::namedLines))
-                        .noneMatch(id -> isPast(line.all().getFirst(), id)));
+                        .noneMatch(id -> isPast(line, id)));
     }
 
     /** A thief may have given any date, and whatever has another key came later. */
-    private boolean isPast(Word last, LineId id) {
+    private boolean isPast(LineView voided, LineId id) {
+        Word last = voided.all().getFirst();
         LineView line = line(id);
         return line.givenBids().findAny().isPresent()
+                || voidLine(id)
+                        .flatMap(LineView::top)
+                        .filter(top -> top.precedence.date().overrides(last.precedence.date()))
+                        .isPresent()
                 || line.top()
                         .filter(top -> !top.entry.key(0).equals(last.entry.key(0))
                                 || top.precedence.date().overrides(last.precedence.date()))
