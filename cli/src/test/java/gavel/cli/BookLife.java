@@ -110,7 +110,9 @@ final class BookLife {
     private void again(Path folder) {
         Ran ran = player.run(folder, "bid again");
         if (ran.exit() == Exit.BAD_INPUT.code()) {
-            assertThat(ran.err()).as(player::story).containsPattern("nothing was sent: a book (from this folder|was unconfirmed)");
+            assertThat(ran.err())
+                    .as(player::story)
+                    .containsPattern("nothing was sent: a book (from this folder|was unconfirmed)");
             set(folder, Set.of());
         } else {
             assertThat(ran.err()).as(player::story).doesNotContain("Not ");

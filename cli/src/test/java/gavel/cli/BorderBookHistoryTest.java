@@ -26,7 +26,9 @@ class BorderBookHistoryTest {
     private static final int ROWS = 100;
 
     @Test
-    @ExpectedToFail(value = "only a whole book lets a folder leave out earlier sets", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only a whole book lets a folder leave out earlier sets",
+            withExceptions = AssertionError.class)
     void aNewProcessSkipsTheEarlierBooksForABorder(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
             Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
@@ -35,7 +37,9 @@ class BorderBookHistoryTest {
             Bids bids = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
             for (int euros = 1; euros <= 20; euros++) {
                 Wish row = Wish.of("north", new Money(100L * euros), Optional.empty(), "");
-                List<Wish> rows = IntStream.rangeClosed(1, ROWS).mapToObj(line -> row.onLine("" + line)).toList();
+                List<Wish> rows = IntStream.rangeClosed(1, ROWS)
+                        .mapToObj(line -> row.onLine("" + line))
+                        .toList();
                 var _ = bids.send(new Request.BorderBook(Set.of("N"), rows), Consent.NONE, Progress.NONE);
             }
             bids.tidy();

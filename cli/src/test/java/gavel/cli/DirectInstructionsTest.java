@@ -264,6 +264,19 @@ class DirectInstructionsTest {
         assertThat(outcome.bids()).map(OwnBid::lot).containsExactly("north", "south");
     }
 
+    @Test
+    void oneThatStopsForFundsIsNotLeftToBeTriedAgainIfItsReadFails() {
+        assertSaved(put(bid("north", 1, 20)));
+        Put[] rows = IntStream.rangeClosed(1, 20)
+                .mapToObj(line -> bid("south", line, 20))
+                .toArray(Put[]::new);
+
+        assertThat(player.during(
+                        Set.of(Weather.Fault.UNLISTED),
+                        () -> put(rows).handle((_, failure) -> failure).join()))
+                .isInstanceOf(NothingSent.class);
+    }
+
     private void relistUnderALimit() {
         Instant later = player.close().plus(Duration.ofHours(1));
         venue.ok("exchange", "cancel", player.auction().id(), "--reason", "Fog");

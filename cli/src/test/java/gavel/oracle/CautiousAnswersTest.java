@@ -3,7 +3,6 @@ package gavel.oracle;
 import static gavel.oracle.Transcript.check;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Histories in which the manual has the client stop or doubt, though a success would have been true as well. */
 class CautiousAnswersTest {

@@ -328,9 +328,12 @@ final class Command {
         Planner.Planned planned = stored.planned();
         if (!stored.timing().read() && planned.lacksOnlyFunds()) {
             Reading reading = readWhole();
-            require(auction, reading);
-            planned = auction.trader.stores.look(
-                    () -> plan(reading, timing(stored.timing().arrival(), reading, times()), BigInteger.ZERO));
+            // Without the read it stops as planned, since a caller tries again whatever lacked only a quorum.
+            if (reading.isFinal()) {
+                require(auction, reading);
+                planned = auction.trader.stores.look(
+                        () -> plan(reading, timing(stored.timing().arrival(), reading, times()), BigInteger.ZERO));
+            }
         }
         var _ = auction.trader.stores.flush();
         return planned.isClean()

@@ -259,7 +259,9 @@ final class LineView {
                 nearestFirst.stream().filter(later -> ends(later, word)).findFirst();
         // A void entry's row does not say whether the trader had taken it back, nor whether a commit counted.
         boolean putOut = word.status().filter(LineView::meansPutOut).isPresent()
-                || (word.isVoided() && nearestFirst.stream().anyMatch(later -> (later.isProven() || later.isCommit()) && ends(later, word)));
+                || (word.isVoided()
+                        && nearestFirst.stream()
+                                .anyMatch(later -> (later.isProven() || later.isCommit()) && ends(later, word)));
         if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
             return State.REVEALED;
         } else if (at < 0) {
