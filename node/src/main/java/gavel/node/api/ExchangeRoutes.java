@@ -41,7 +41,7 @@ final class ExchangeRoutes {
                 request,
                 body -> request.on(checking, () -> {
                     Verified<Order> order = OrderRoute.verify(
-                                    backend, backend.ledger().exchangeKeys(), body)
+                                    backend, request, backend.ledger().exchangeKeys(), body)
                             .filter(signed -> signed.command().instruction().isUrgent())
                             .orElseThrow(() -> new Problem(
                                     Problem.Kind.MALFORMED,

@@ -10,7 +10,6 @@ import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.log.OrderReply;
-import gavel.wire.Wire;
 import java.util.Optional;
 
 /**
@@ -45,7 +44,7 @@ final class OrderRoute {
 
     private void check(Request request, byte[] body) {
         ExchangeKeys keys = backend.ledger().exchangeKeys();
-        Verified<Order> order = verify(backend, keys, body).orElse(null);
+        Verified<Order> order = verify(backend, request, keys, body).orElse(null);
         if (order != null) {
             request.on(backend.orders(), () -> {
                 backend.requireRecovered();
@@ -54,7 +53,7 @@ final class OrderRoute {
             return;
         }
         if (body.length <= SMALL_BYTES) {
-            var _ = decode(body);
+            var _ = decode(request, body);
         }
         OrderReply refusal = new OrderReply(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""), Optional.empty());
         if (!Order.namesSigners(body)) {
@@ -78,22 +77,22 @@ final class OrderRoute {
     }
 
     /** It is empty unless every signature holds, and one is of a key that the exchange has or once had. */
-    static Optional<Verified<Order>> verify(Backend backend, ExchangeKeys keys, byte[] body) {
+    static Optional<Verified<Order>> verify(Backend backend, Request request, ExchangeKeys keys, byte[] body) {
         return Order.isWorthDecoding(backend.cluster(), keys, body)
-                ? Verified.check(backend.cluster(), decodeCurrent(body))
+                ? Verified.check(backend.cluster(), decodeCurrent(request, body))
                 : Optional.empty();
     }
 
     /** A retired order gets a problem and no refusal, since the program that sent it could not decode that one. */
-    private static Order decodeCurrent(byte[] body) {
-        Order order = decode(body);
+    private static Order decodeCurrent(Request request, byte[] body) {
+        Order order = decode(request, body);
         if (order.isRetired()) {
             throw new Problem(Problem.Kind.MALFORMED, Refusal.RETIRED.explanation());
         }
         return order;
     }
 
-    private static Order decode(byte[] body) {
-        return Request.parse("the order", () -> Wire.decode(Order.class, body));
+    private static Order decode(Request request, byte[] body) {
+        return request.decode("the order", Order.class, body);
     }
 }

@@ -88,10 +88,9 @@ final class ServerLoop {
         if (caller == null || !caller.isOpen()) {
             return;
         }
-        if (!request.isEnded()) {
-            unfinished.hold(caller, 1, request.end());
-        }
-        Runnable route = beginCharge(caller, request).unlessOver(() -> {
+        Future<Void> arrived = request.isEnded() ? Future.succeededFuture() : request.end();
+        unfinished.hold(caller, 1, arrived);
+        Runnable route = beginCharge(caller, request, arrived).unlessOver(() -> {
             if (callers.containsKey(request.connection())) {
                 router.handle(request);
             }
@@ -104,7 +103,22 @@ final class ServerLoop {
         }
     }
 
-    private Charge beginCharge(Caller caller, HttpServerRequest request) {
+    private Charge beginCharge(Caller caller, HttpServerRequest request, Future<Void> arrived) {
+        long bytes = headBytes(request);
+        Charge charge = new Charge(heldBytes, caller, bytes);
+        HttpServerResponse response = request.response();
+        charges.put(response, charge);
+        // Vert.x also calls this if the stream or the connection closes first.
+        response.endHandler(_ -> {
+            charges.remove(response);
+            charge.end();
+            // A request that is refused keeps its stream, until its client ends that.
+            heldBytes.hold(caller, bytes, arrived);
+        });
+        return charge;
+    }
+
+    private static long headBytes(HttpServerRequest request) {
         String address = Objects.toString(request.uri(), "");
         long bytes = REQUEST_BYTES
                 + ADDRESS_COPIES * address.length()
@@ -113,15 +127,7 @@ final class ServerLoop {
         for (Map.Entry<String, String> header : request.headers()) {
             bytes += FIELD_BYTES + header.getKey().length() + header.getValue().length();
         }
-        Charge charge = new Charge(heldBytes, caller, bytes);
-        HttpServerResponse response = request.response();
-        charges.put(response, charge);
-        // Vert.x also calls this if the stream or the connection closes first.
-        response.endHandler(_ -> {
-            charges.remove(response);
-            charge.end();
-        });
-        return charge;
+        return bytes;
     }
 
     /** Only a channel leads to Netty's loop, and only that can wait for a look at the sockets. */

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The frames as a plain TLS socket sees them. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -139,6 +140,26 @@ class FramedConnectionTest {
             assertThat(key.open(request.apply(11))).as("its own, sent back").isEmpty();
             LocalRoster.await("all are counted", () -> arrived.get() >= 3);
             assertThat(arrived).hasValue(3);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing shows that the port which a probe names is its sender's",
+            withExceptions = AssertionError.class)
+    void aPortThatHasNeverShownThatItListensGetsNoMoreThanWasSentFromIt() throws Exception {
+        SSLSocket socket = connect();
+        DatagramKey key = DatagramKey.forClient();
+        socket.getOutputStream()
+                .write(new Frames.RequestHead(1, Frames.NO_BODY, Frames.PING, Optional.of(key.offer())).bytes());
+        var _ = read(socket);
+        byte[] padding = new byte[DatagramKey.MOST_BODY_BYTES];
+        byte[] probe = key.seal(prove(socket), head(Frames.PROBE_ID, Frames.PING, padding.length), padding);
+        try (DatagramSocket udp = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"))) {
+            send(udp, probe);
+            DatagramPacket echo = new DatagramPacket(new byte[4096], 4096);
+            udp.receive(echo);
+            assertThat(echo.getLength()).isLessThanOrEqualTo(probe.length);
         }
     }
 

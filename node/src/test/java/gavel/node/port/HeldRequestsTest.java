@@ -71,6 +71,17 @@ class HeldRequestsTest {
     }
 
     @Test
+    void aRefusedStreamCountsUntilItsClientEndsIt() throws Exception {
+        connect("h2", BUDGET, http -> new HttpIncoming(http).reply(new byte[0]));
+        assertDropped(i -> {
+            byte[] unfinished = get(i, PADDING);
+            // The flag that ends the headers, without the one that ends the stream.
+            unfinished[4] = 4;
+            return unfinished;
+        });
+    }
+
+    @Test
     void aHangUpIsNotToldToEveryStreamForEveryUnreadReply() throws Exception {
         AtomicInteger told = new AtomicInteger();
         AtomicInteger over = new AtomicInteger();
