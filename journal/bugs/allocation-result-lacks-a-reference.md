@@ -6,4 +6,6 @@
 
 **Cause.** `Trader.awards` finds references by slot among the stored bids, and the folder has not read the winning slot.
 
-**Test.** `SecondMachineTest.theAllocationResultNamesABidThatAnotherFolderChanged`, which is expected to fail.
+**Fix.** A folder that has references reads the bids if it lacks a winning slot, which costs it that read.
+
+**Test.** `SecondMachineTest.theAllocationResultNamesABidThatAnotherFolderChanged`.

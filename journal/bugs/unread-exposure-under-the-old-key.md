@@ -7,4 +7,6 @@ That bid was sent without `--allow unread`, with a warning afterwards, and the a
 
 **Cause.** `OwnAuction.unreadExposure` looks only at auctions whose own key the folder lacks. These take the old key, but their bids are sealed for both.
 
-**Test.** `SecondMachineTest.aBidStopsWhileAnExposureIsSealedForANewerKey`, which is expected to fail.
+**Fix.** Any amount in another auction that the folder cannot read makes the slip. So beside another machine's write-only bids there, a raise needs `--allow unread` too.
+
+**Test.** `SecondMachineTest.aBidStopsWhileAnExposureIsSealedForANewerKey`.

@@ -13,9 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** One of an account's folders has not seen what another did. */
 class SecondMachineTest extends Market {
     @Test
-    @ExpectedToFail(
-            value = "the slip is raised only for an auction whose own key the folder lacks",
-            withExceptions = AssertionError.class)
     void aBidStopsWhileAnExposureIsSealedForANewerKey() throws IOException {
         enrol("keys");
         Path lots = file("lots", "lot,reserve\nnorth,1\n");
@@ -45,9 +42,6 @@ class SecondMachineTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "awards take their references from the folder, and read no bids",
-            withExceptions = AssertionError.class)
     void theAllocationResultNamesABidThatAnotherFolderChanged() throws IOException {
         Path other = withAStep("award", "2099-03-02T00:00Z");
         ok("account eic %s --exchange %s", Papers.TRADER, Papers.EXCHANGE);

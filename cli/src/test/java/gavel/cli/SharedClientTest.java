@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One program serves many accounts with one client, so all their reads feed one clock. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -33,10 +32,6 @@ class SharedClientTest {
     private static final int PUTS = 20;
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "other accounts' slower reads push the put's own reading of the time out of the client's last eight",
-            withExceptions = AssertionError.class)
     void aPutThatLacksFundsSaysSoWhileOlderReadsEnd(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder);
                 Client client = venue.newClient()) {

@@ -331,8 +331,7 @@ final class Command {
             // Without the read it stops as planned, since a caller tries again whatever lacked only a quorum.
             if (reading.isFinal()) {
                 require(auction, reading);
-                planned = auction.trader.stores.look(
-                        () -> plan(reading, timing(stored.timing().arrival(), reading, times()), BigInteger.ZERO));
+                planned = auction.trader.stores.look(() -> plan(reading, Timing.ofPreview(), BigInteger.ZERO));
             }
         }
         var _ = auction.trader.stores.flush();

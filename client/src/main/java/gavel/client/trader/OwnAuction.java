@@ -272,15 +272,22 @@ final class OwnAuction {
 
     private Optional<String> unreadExposure() {
         return trader.catalogue.admitted().admissions().stream()
-                .filter(other -> trader.keys.find(other.key()).isEmpty())
-                .map(other -> words(other.auction()))
-                .filter(words -> words.hasLimit()
-                        && (words.lastRead().isEmpty()
-                                || !words.holdings().unknown().isEmpty()))
+                .filter(other -> {
+                    Words words = words(other.auction());
+                    boolean lacksKey = trader.keys.find(other.key()).isEmpty();
+                    return words.hasLimit()
+                            && !other.auction().equals(id)
+                            && ((lacksKey && words.lastRead().isEmpty())
+                                    || !words.holdings().unknown().isEmpty());
+                })
                 .findFirst()
-                .map(words ->
-                        "the account's exposure is not known, since the folder lacks the key that %s takes, so this may exceed the funds"
-                                .formatted(words.terms().orElseThrow().listing().name()));
+                .map(other ->
+                        "the account's exposure is not known, since the folder lacks the key to read its bids in %s, so this may exceed the funds"
+                                .formatted(words(other.auction())
+                                        .terms()
+                                        .orElseThrow()
+                                        .listing()
+                                        .name()));
     }
 
     private Optional<String> unreadEarlier(View view) {

@@ -244,15 +244,25 @@ public final class Trader {
     public List<Award> awards(AuctionInfo auction) {
         Listing listing = bids(auction).listing();
         List<Award> won = signedWins(auction, listing)
-                .map(wins -> wins.isEmpty()
-                        ? List.<Award>of()
-                        : Award.of(listing, wins, bids(auction).stored()))
+                .map(wins -> wins.isEmpty() ? List.<Award>of() : signedAwards(auction, listing, wins))
                 .orElseGet(() -> awards(auction, result(auction)));
         return Award.curtailed(
                 won,
                 listing,
                 auction.capacity(),
                 lots -> Futures.await(client.reader().lots(auction.id(), lots)));
+    }
+
+    /** Another machine may have changed a bid whose reference this folder has, and only a read finds its new slot. */
+    private List<Award> signedAwards(AuctionInfo auction, Listing listing, List<Win> wins) {
+        List<OwnBid> stored = bids(auction).stored();
+        Set<Digest> known = stored.stream().map(OwnBid::slot).collect(Collectors.toSet());
+        boolean lacksOne = stored.stream().anyMatch(bid -> !bid.reference().isEmpty())
+                && wins.stream().flatMap(win -> win.bids().stream()).anyMatch(bid -> !known.contains(bid.slot()));
+        return Award.of(
+                listing,
+                wins,
+                lacksOne ? bids(auction).recent().statement(Progress.NONE).bids() : stored);
     }
 
     /** The results of the lots in {@link #awards}. */
