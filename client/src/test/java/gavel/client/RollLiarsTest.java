@@ -33,8 +33,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -121,6 +123,22 @@ class RollLiarsTest {
         servers.script = asked -> {
             if (servers.heard.size() <= SIZE - QUORUM + 1) {
                 asked.fail(503, "no quorum has signed its roll");
+            } else {
+                asked.reply(extract(question(asked), 0, TRUE, now(0)));
+            }
+        };
+
+        assertThat(client.rolls().schedule().join()).contains(TRUE);
+    }
+
+    @Test
+    void aStoppedValidatorHoldsNoReadOnceTheOthersHaveTheirQuorumAgain() {
+        Set<Integer> askedBefore = ConcurrentHashMap.newKeySet();
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                asked.notice();
+            } else if (askedBefore.add(asked.validator())) {
+                asked.send(503, new byte[0], true);
             } else {
                 asked.reply(extract(question(asked), 0, TRUE, now(0)));
             }

@@ -98,7 +98,7 @@ public final class ScriptedCluster implements AutoCloseable {
             send(status, bytes, false);
         }
 
-        private void send(int status, byte[] bytes, boolean withoutQuorum) {
+        void send(int status, byte[] bytes, boolean withoutQuorum) {
             var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(
                     new Frames.ReplyHead(head.id(), bytes.length, status, withoutQuorum).bytes(), bytes));
         }

@@ -191,7 +191,7 @@ public final class Delivery {
     void onLate(long nowNs) {
         trail.note(routes.isSlow() ? "lateWhileSlow" : "late", waves);
         attempts.flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
-        attempts.tried = nowNs - startNs < LONG_NS ? attempts.tried : ValidatorSet.NONE;
+        attempts.tried = nowNs - startNs < LONG_NS ? attempts.tried : attempts.refusers;
         long holders = attempts.holders();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
         boolean excused = lookout.isDrawnOut() || attempts.any(attempt -> attempt.notices > 2);
@@ -334,6 +334,7 @@ public final class Delivery {
             attempts.refusers = attempts.refusers.with(route.validator);
         }
         if (found.failed || found.pending || (found.retryAfterMs >= 0 && !attempt.choosy)) {
+            route.hasHadItsTurn = true;
             waiter.onTurnedAway();
         }
         if (found.failed || found.pending) {

@@ -171,20 +171,34 @@ public final class DialBudget {
         }
     }
 
+    /** Whether a dial would have to wait for its turn. */
+    boolean isSpent() {
+        return isRationed() && (isHushed() || (!hasFreeConnections() && transport.monotonicNs() - nextTurnNs < 0));
+    }
+
+    private boolean isRationed() {
+        return isSlow() && !transport.isClosed();
+    }
+
+    private boolean isHushed() {
+        return isAtAClose() && routes.isHeldInASlowCluster();
+    }
+
+    private boolean hasFreeConnections() {
+        return routes.count(Route::isOpen) + underWay.size() < FREE_CONNECTIONS && !areDialsUnanswered();
+    }
+
     private boolean takeTurn() {
         long nowNs = transport.monotonicNs();
-        if (!isSlow() || transport.isClosed()) {
+        if (!isRationed()) {
             turns = nowNs - nextTurnNs > Patience.MEMORY_NS ? 0 : turns;
             return true;
         }
-        if (isAtAClose() && routes.isHeldInASlowCluster()) {
+        if (isSpent()) {
             return false;
         }
-        if (routes.count(Route::isOpen) + underWay.size() < FREE_CONNECTIONS && !areDialsUnanswered()) {
+        if (hasFreeConnections()) {
             return true;
-        }
-        if (nowNs - nextTurnNs < 0) {
-            return false;
         }
         boolean isConnected = routes.count(route -> route.isHeardSince(nowNs - ALIVE_NS)) > 0;
         long gapNs = (isConnected ? GAP_NS : GAP_NS / 4) << Math.min(turns++, 2);

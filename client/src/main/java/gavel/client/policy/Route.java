@@ -37,6 +37,10 @@ final class Route {
     static final long HEARSAY_NS = TimeUnit.SECONDS.toNanos(20);
 
     final int validator;
+
+    /** Whether it has turned a bid away since its last receipt, and others have yet to be asked. */
+    boolean hasHadItsTurn;
+
     private State state = State.CLOSED;
     private Grade blame = Grade.GOOD;
     private long blamedNs;
@@ -206,5 +210,6 @@ final class Route {
 
     void pardon() {
         blame = Grade.GOOD;
+        hasHadItsTurn = false;
     }
 }

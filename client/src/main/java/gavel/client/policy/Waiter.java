@@ -1,7 +1,9 @@
 package gavel.client.policy;
 
+import java.util.function.Predicate;
+
 /**
- * Takes a {@link Delivery} through an {@link Outage}. It asks one validator at a time, ever more seldom, and meanwhile it
+ * Takes a {@link Delivery} through an {@link Outage}. It asks the validators in turn, one at a time and ever more seldom, and meanwhile it
  * is in the client's {@link Backlog}.
  */
 final class Waiter {
@@ -67,20 +69,25 @@ final class Waiter {
             return;
         }
         long nowNs = transport.monotonicNs();
-        // A refusal is quick and earns no blame, so its sender would otherwise be the best choice every time.
         attempts.tried = attempts.refusers;
         long holders = attempts.holders();
         boolean isDialsTurn = delivery.hasAsked() && transport.random().nextInt(TRIES_PER_DIAL) == 0;
-        boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes))
+        // A dial that must wait for its turn is no better than a connection that has failed.
+        boolean makesDo = routes.dials.isSpent()
+                && routes.best(attempts.asked(), route -> route.isOpen() && !route.isSilent(nowNs)).isPresent();
+        boolean mayDial = !makesDo && (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes))
                 && !routes.isServedSlowly();
-        boolean cornered = attempts.isCornered(routes);
+        boolean cornered = !makesDo && attempts.isCornered(routes);
         if (!isHeld()
                 || (holders <= routes.expendable()
                         && !routes.backlog.isInItsTurn(turn, delivery.startNs, troubleNs()))) {
-            delivery.send(
-                    1,
-                    holders == 0 ? 0 : isPassed() ? delivery.ageNs() : delivery.ageNs() / 2,
-                    route -> cornered ? !route.isLinked() : mayDial || route.isLinked());
+            long withinNs = holders == 0 ? 0 : isPassed() ? delivery.ageNs() : delivery.ageNs() / 2;
+            Predicate<Route> wanted = route -> cornered ? !route.isLinked() : mayDial || route.isLinked();
+            // Turning a bid away is quick and costs little rank, so one validator could be the best choice every time.
+            if (!delivery.send(1, withinNs, wanted.and(route -> !route.hasHadItsTurn))) {
+                routes.all().forEach(route -> route.hasHadItsTurn = false);
+                delivery.send(1, withinNs, wanted);
+            }
             delivery.takeAPlace();
         }
         askedNs = nowNs;

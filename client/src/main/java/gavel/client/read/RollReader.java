@@ -28,9 +28,11 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -183,8 +185,8 @@ public final class RollReader {
         /** Those whose dialling has ended, either way, and that have not been asked. */
         private final Queue<Link> ready = new ArrayDeque<>();
 
-        /** Those whose calls have come to nothing for lack of time. They are asked again once all have been. */
-        private final Queue<Link> busy = new ArrayDeque<>(0);
+        /** Those whose calls have come to nothing. They are asked again once all have had a turn, since one may never answer. */
+        private final Queue<Integer> again = new ArrayDeque<>(0);
 
         private int dialled;
         private int wanted;
@@ -193,7 +195,7 @@ public final class RollReader {
         private int openingWaits;
 
         /** Those that are in no position to make a roll, or lie. A busy one is not among them. */
-        private int failed;
+        private final Set<Integer> failed = new HashSet<>(0);
 
         private boolean isSlow;
         private Timer timer = Timer.NONE;
@@ -218,12 +220,11 @@ public final class RollReader {
 
         /** Asks one more, or as many more as have failed. */
         private void widen() {
-            if (asked.size() == order.size() && !busy.isEmpty()) {
-                asked.remove(Integer.valueOf(busy.element().validator()));
-                ready.add(busy.remove());
-                ended--;
-            }
-            wanted = Math.min(wanted + Math.max(1, failed), order.size());
+            widenBy(Math.max(1, failed.size()));
+        }
+
+        private void widenBy(int more) {
+            wanted = Math.min(wanted + more, Math.max(order.size(), dialled) + again.size());
             dialUpTo(wanted);
         }
 
@@ -233,7 +234,7 @@ public final class RollReader {
             if (result.isDone()) {
                 trail.end("a roll", BUSY_PATIENCE.toMillis());
                 return;
-            } else if (failed == order.size()
+            } else if (failed.size() == order.size()
                     || links.isClosed()
                     || triedNs >= longest().toNanos()) {
                 trail.end("a roll in vain", 0);
@@ -241,8 +242,8 @@ public final class RollReader {
                 result.complete(Optional.empty());
                 return;
             }
-            for (; dialled < Math.min(count, order.size()); dialled++) {
-                Link link = links.to(order.get(dialled));
+            for (; dialled < count && (dialled < order.size() || !again.isEmpty()); dialled++) {
+                Link link = links.to(dialled < order.size() ? order.get(dialled) : again.remove());
                 trail.note("dial", link.validator());
                 var _ = link.tried().thenRun(() -> {
                     ready.add(link);
@@ -269,7 +270,7 @@ public final class RollReader {
 
         /** Whether validators have their quorum, and a close takes their time. A crowd that asked quorums would keep it so. */
         private boolean isBusyWithAClose() {
-            return isSlow && failed <= cluster.overlap() / 2 && isAroundAClose();
+            return isSlow && failed.size() <= cluster.overlap() / 2 && isAroundAClose();
         }
 
         private boolean isAroundAClose() {
@@ -283,10 +284,10 @@ public final class RollReader {
         private Duration longest() {
             if (isBusyWithAClose()) {
                 return Hush.LONGEST_AFTER;
-            } else if (links.routes().isSlow() || (failed == 0 && isAroundAClose())) {
+            } else if (links.routes().isSlow() || (failed.isEmpty() && isAroundAClose())) {
                 return LONGEST_IN_A_RUSH;
             }
-            return failed > 0 && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST;
+            return !failed.isEmpty() && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST;
         }
 
         private void widenUnlessSlow() {
@@ -331,13 +332,12 @@ public final class RollReader {
                     && !answer.resultNow().withoutQuorum();
             trail.note(isBusy ? "busy" : "ended", link.validator());
             isSlow |= isBusy;
-            if (isBusy) {
-                busy.add(link);
-            } else {
-                failed++;
-            }
+            again.add(link.validator());
+            var _ = isBusy ? failed.remove(link.validator()) : failed.add(link.validator());
             if ((++ended == wanted && !isBusy) || result.isDone()) {
                 widen();
+            } else if (!isBusy && dialled < order.size()) {
+                widenBy(1);
             }
         }
     }

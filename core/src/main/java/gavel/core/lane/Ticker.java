@@ -126,13 +126,14 @@ public final class Ticker {
             // After the events that are waiting, since ticks that came during the preparation are among them.
             self.host().after(Duration.ZERO, () -> {
                 wanted = false;
-                quorumsNumber = nextNumber() - 1;
+                long number = nextNumber();
+                quorumsNumber = number - 1;
                 self.strain()
                         .reportLaggards(laggards.judge(
                                 numbers,
-                                Math.max(quorumsNumber, ownNumber()),
+                                Math.clamp(ownNumber(), quorumsNumber, number),
                                 self.host().monotonicNs()));
-                steps.tick(Math.max(nextNumber(), ownNumber()));
+                steps.tick(number);
             });
         }
         // Acks come with ticks, and so does all else that is urgent. Nothing can go on until enough have come.
@@ -149,7 +150,9 @@ public final class Ticker {
         return numbers[self.validator() - 1];
     }
 
-    /** One past what a quorum has reached. It skips ahead only to what 2q - n have, so liars cannot run away with it. */
+    /**
+     * One past what a quorum has reached. It skips ahead only to what 2q - n have, so liars cannot run away with it. It
+     * falls back if they have started again. */
     private long nextNumber() {
         long[] sorted = numbers.clone();
         Arrays.sort(sorted);

@@ -70,6 +70,19 @@ class TickerTest {
     }
 
     @Test
+    void itFallsInWithPeersThatHaveAllStartedAgain() {
+        hearBatch(40);
+        hearTick(3, 40);
+        bench.run(TICK_MS);
+
+        List.of(3, 4).forEach(peer -> hearTick(peer, 1));
+        hearBatch(1);
+        bench.run(PATIENCE_MS + TICK_MS);
+
+        assertThat(numbers()).containsExactly(1L, 40L, 2L);
+    }
+
+    @Test
     void aLateTickCountsInFull() {
         List.of(3, 4).forEach(peer -> hearTick(peer, 40));
         hearBatch(0);
