@@ -6,4 +6,8 @@
 
 **Cause.** `RevisionClaim.make` compares revisions once, in whichever order the commands wake. If revision 1 is first, both pass, and the command that began later wins.
 
-**Test.** `OverlapsInOneFolderTest.aDocumentDoesNotOverrideTheLaterRevisionThatWasSentMeanwhile`, which is expected to fail.
+**Fix.** A command notes its revision as soon as it has read the file, before any wait. The tester's test had the older command check before the newer had begun, which no two commands can do, so it now plays the real order.
+
+**Cost.** One more synced file. A document that is then refused outdates the earlier ones too.
+
+**Test.** `OverlapsInOneFolderTest.aDocumentDoesNotOverrideTheLaterRevisionThatWasSentMeanwhile`.

@@ -6,4 +6,8 @@
 
 **Cause.** `RevisionClaim` does not note the listing. So `Submission` takes the document for a repeat whose first sending may still count, and leaves the file alone.
 
-**Test.** `PostponedDocumentTest`, which is expected to fail.
+**Fix.** A revision's record names its listing, and only that listing's is a repeat.
+
+**Cost.** One hash of the listing for each document.
+
+**Test.** `PostponedDocumentTest`.

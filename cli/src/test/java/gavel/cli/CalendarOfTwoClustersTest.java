@@ -13,14 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calendar is tried out on another cluster, and then keeps its output folder for the real one. */
 class CalendarOfTwoClustersTest extends Market {
     @Test
-    @ExpectedToFail(
-            value = "a mark in the folder counts by its name alone, whichever cluster's auction it is for",
-            withExceptions = AssertionError.class)
     void aTrialsFoldersDoNotPassForTheRealAuction() throws Exception {
         Path lots = file("lots", LOTS);
         Files.createDirectory(folder.resolve("inbox"));

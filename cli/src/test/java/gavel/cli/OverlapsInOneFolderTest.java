@@ -45,9 +45,6 @@ class OverlapsInOneFolderTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "revisions are compared before the wait for a quorum, and not when the bids are stored",
-            withExceptions = AssertionError.class)
     void aDocumentDoesNotOverrideTheLaterRevisionThatWasSentMeanwhile() throws IOException {
         enrol("papers");
         ok(
@@ -55,13 +52,15 @@ class OverlapsInOneFolderTest extends Market {
                 file("capacity", Papers.capacity(START, END, "A01", "PT60M", "1 500")),
                 file("terms", "border,reserve,deposit\n*,1,5000\n"));
         ok("account eic %s --exchange %s", Papers.TRADER, Papers.EXCHANGE);
-        var first = new Submission(AccountFolder.open(folder.resolve(name)), "first", folder.resolve("first.ack.xml"));
-        List<Wish> outdated = first.read(document(1, "1 400 9").getBytes(StandardCharsets.UTF_8));
-        first.begin(withBids(Bids::listing), true);
-        ok("bid set %s", file("second", document(2, "1 10 9")));
+        var second =
+                new Submission(AccountFolder.open(folder.resolve(name)), "second", folder.resolve("second.ack.xml"));
+        Arrival given = arrive();
+        List<Wish> newest = second.read(document(2, "1 10 9").getBytes(StandardCharsets.UTF_8));
 
-        // Its command began after the other's, and reached the check of revisions before it.
-        var _ = sendUnlessStopped(arrive(), new Request.Book(outdated));
+        // Its command begins after the other's, and is the first to find the quorum.
+        assertThat(refused("bid set %s", file("first", document(1, "1 400 9")))).contains("revision 2");
+        second.begin(withBids(Bids::listing), true);
+        var _ = sendUnlessStopped(given, new Request.Book(newest));
 
         assertThat(standing("quantity")).containsExactly("10");
     }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One copy of the calendar stands still as it begins to list, while another lists the day and the exchange cancels it. */
 class PausedCalendarTest extends Market {
@@ -26,9 +25,6 @@ class PausedCalendarTest extends Market {
     private final String day = closeAt.toLocalDate().toString();
 
     @Test
-    @ExpectedToFail(
-            value = "only the start of a round looks whether the name has been listed, and the order does not",
-            withExceptions = AssertionError.class)
     void theCancellationStands() throws IOException {
         name = day;
         Files.createDirectory(folder.resolve("inbox"));

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bid document is sent again to the listing that took its auction's place. */
 class PostponedDocumentTest extends Market {
@@ -14,9 +13,6 @@ class PostponedDocumentTest extends Market {
     private static final String END = "2099-03-02T00:00Z";
 
     @Test
-    @ExpectedToFail(
-            value = "it passes for a repeat whose first sending may still count",
-            withExceptions = AssertionError.class)
     void itIsRejectedIfTheNewListingRefusesIt() throws IOException {
         enrol("papers");
         Path capacity = file("capacity", Papers.capacity(START, END, "A01", "PT60M", "1 500"));

@@ -11,12 +11,10 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revision of a capacity document outdates the earlier ones, even if no order came of it. */
 class UnusedRevisionsTest extends Market {
     @Test
-    @ExpectedToFail(value = "a document is refused before its revision is noted", withExceptions = AssertionError.class)
     void aCancellationOutdatesTheOffer() throws IOException {
         name = "cancelled";
         String list = "exchange list %s --name cancelled --close +1h --allow resale";
@@ -30,9 +28,6 @@ class UnusedRevisionsTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the calendar compares only the file that is there now, and notes no revision",
-            withExceptions = AssertionError.class)
     void anOlderRevisionDoesNotEndTheCalendarsAlert() throws IOException {
         name = "calendar";
         OffsetDateTime closeAt = OffsetDateTime.now(ZoneOffset.UTC).plusHours(2).truncatedTo(ChronoUnit.MINUTES);

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Gives the exchange's orders under one of its keys. Each is safe to give again. {@link Orders} takes those that need several keys. Thread-safe. */
@@ -62,7 +63,7 @@ public final class Exchange {
      * outcome is a refusal unless this process listed it, with these reserves.
      */
     public CompletableFuture<Outcome> list(Listing listing, List<Money> reserves) {
-        return list(ReserveSealing.terms(cluster, key, ReserveSealing.UNKEPT_SALT, listing, reserves));
+        return list(ReserveSealing.terms(cluster, key, ReserveSealing.UNKEPT_SALT, listing, reserves), false);
     }
 
     /**
@@ -72,8 +73,13 @@ public final class Exchange {
      *     where the reserves are
      */
     public CompletableFuture<Outcome> list(Listing listing, List<Money> reserves, Path salts) {
-        return list(
-                ReserveSealing.terms(cluster, key, ReserveSealing.salt(salts, listing.id(cluster)), listing, reserves));
+        return list(listing, reserves, salts, false);
+    }
+
+    /** With {@code needsNewName} it fails with IllegalArgumentException if another listing has had the name, even a cancelled one. */
+    public CompletableFuture<Outcome> list(Listing listing, List<Money> reserves, Path salts, boolean needsNewName) {
+        byte[] salt = ReserveSealing.salt(salts, listing.id(cluster));
+        return list(ReserveSealing.terms(cluster, key, salt, listing, reserves), needsNewName);
     }
 
     /**
@@ -234,26 +240,39 @@ public final class Exchange {
                         .orElseGet(() -> loggedNames(names, height + 1)));
     }
 
-    private CompletableFuture<Outcome> list(Instruction.ListAuction terms) {
-        Outcome other =
-                new Outcome.Refused(Refusal.OTHER_RESERVES, terms.listing().name());
-        // Like any order it waits for a quorum, which a read would not.
-        CompletableFuture<Listing> checked =
-                Futures.then(orders.height(), _ -> requireNoWiderDisclosure(client.reader(), terms.listing()));
+    private CompletableFuture<Outcome> list(Instruction.ListAuction terms, boolean needsNewName) {
+        Listing listing = terms.listing();
+        Outcome other = new Outcome.Refused(Refusal.OTHER_RESERVES, listing.name());
+        Supplier<CompletableFuture<Outcome>> order = () -> signing.withQuorum(
+                terms,
+                () -> Futures.then(
+                        requireNoWiderDisclosure(client.reader(), listing),
+                        _ -> needsNewName ? requireNewName(listing) : CompletableFuture.completedFuture(listing)));
         return Futures.then(
-                Futures.then(checked, _ -> orderKnowingNames(terms)),
+                knowingNames(order),
                 outcome -> outcome instanceof Outcome.Repeated
                         ? Futures.map(areListed(terms), same -> same ? outcome : other)
                         : CompletableFuture.completedFuture(outcome));
     }
 
+    private CompletableFuture<Listing> requireNewName(Listing listing) {
+        Digest id = listing.id(cluster);
+        return Futures.map(client.reader().auctions(), all -> {
+            if (all.stream()
+                    .anyMatch(it -> it.name().equals(listing.name()) && !it.id().equals(id))) {
+                throw new IllegalArgumentException("nothing was listed: " + listing.name() + " has been listed before");
+            }
+            return listing;
+        });
+    }
+
     /** The second cluster has every name that it needs in its own log, so nobody has to be asked for them. */
-    private CompletableFuture<Outcome> orderKnowingNames(Instruction.ListAuction terms) {
+    private CompletableFuture<Outcome> knowingNames(Supplier<CompletableFuture<Outcome>> order) {
         return Futures.then(
-                order(terms),
+                order.get(),
                 outcome -> outcome.isRefused(Refusal.NAMES_UNKNOWN)
                                 && cluster.roster().epoch() == 2
-                        ? Futures.then(recall(List.of()), _ -> order(terms))
+                        ? Futures.then(recall(List.of()), _ -> order.get())
                         : CompletableFuture.completedFuture(outcome));
     }
 

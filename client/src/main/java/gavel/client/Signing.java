@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Makes orders of one key's instructions, and gives them. With a quorum it signs the log's exact height, so that the outcome ends every
@@ -40,10 +41,16 @@ final class Signing {
     }
 
     CompletableFuture<Outcome> withQuorum(Instruction instruction) {
+        return withQuorum(instruction, () -> CompletableFuture.completedFuture(true));
+    }
+
+    /** What {@code check} reads is no older than the signed height, so any later order on the topic overtakes this one. */
+    CompletableFuture<Outcome> withQuorum(Instruction instruction, Supplier<CompletableFuture<?>> check) {
         return Futures.then(
                 orders.height(),
                 height -> Futures.then(
-                        dateOrOwnNs(), nowNs -> orders.send(sign(nowNs, new Order.After(height, instruction)))));
+                        Futures.then(check.get(), _ -> dateOrOwnNs()),
+                        nowNs -> orders.send(sign(nowNs, new Order.After(height, instruction)))));
     }
 
     /** Gives the order to every validator, so that they hold it even while they lack a quorum. */

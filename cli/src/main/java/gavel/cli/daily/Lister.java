@@ -1,12 +1,13 @@
 package gavel.cli.daily;
 
+import gavel.cli.CapacityFiles;
 import gavel.cli.Errors;
 import gavel.cli.Exit;
+import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.exchange.Imports;
-import gavel.client.iec.CapacityDocument;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Presence;
@@ -41,15 +42,18 @@ final class Lister {
 
     private final Setup setup;
     private final Reader reader;
+    private final CapacityFiles documents;
     private final Shelf shelf;
     private final Log log;
     private final Gauges gauges;
     private final Map<Path, Refused> refused = new HashMap<>();
     private final Map<Path, Compared> compared = new HashMap<>();
 
-    Lister(Setup setup, Reader reader, Shelf shelf, Log log, Gauges gauges) {
+    Lister(Setup setup, Client client, Shelf shelf, Log log, Gauges gauges) {
         this.setup = setup;
-        this.reader = reader;
+        this.reader = client.reader();
+        this.documents =
+                new CapacityFiles(setup.keyboard().key(), client.cluster().id(), why -> log.trouble("revisions", why));
         this.shelf = shelf;
         this.log = log;
         this.gauges = gauges;
@@ -130,6 +134,7 @@ final class Lister {
                         "exchange list",
                         file,
                         "--name=" + day.name(),
+                        "--new-name",
                         "--close=" + day.close(),
                         terms.map(path -> "--terms=" + path).stream().toList(),
                         setup.listing());
@@ -182,8 +187,7 @@ final class Lister {
         try {
             byte[] content = Sheet.content(file);
             List<Imports.Offered> rows = Sheet.isXml(content)
-                    ? CapacityDocument.read(file.toString(), content, open.name())
-                            .lots(List.of())
+                    ? documents.read(file, content, open.name()).lots(List.of())
                     : Imports.LOTS.read(file.toString(), content).rows();
             offered = megawatts(rows.stream().map(Imports.Offered::lot).toList());
         } catch (IllegalArgumentException | UncheckedIOException _) {

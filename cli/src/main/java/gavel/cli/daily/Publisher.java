@@ -39,15 +39,12 @@ final class Publisher {
     private static final String SETTLEMENT = "settlement";
     private static final String DOCUMENTS = "documents";
     private static final String EVIDENCE = "evidence";
-    private static final String AUDITS = "audits";
 
     private static final Duration LEAST_PAUSE = Duration.ofSeconds(5);
     private static final Duration MOST_PAUSE = Duration.ofMinutes(5);
 
     /** A step that keeps failing may take only about a tenth of the time. */
     private static final int PAUSE_PER_ATTEMPT = 10;
-
-    private static final int ID_DIGITS = 12;
 
     /**
      * A settled auction, with the name of its folders.
@@ -88,14 +85,14 @@ final class Publisher {
 
     private Set<String> earlier(List<Job> jobs) {
         if (earlier == null) {
-            earlier = shelf.earlier(cluster())
+            earlier = shelf.earlier()
                     .orElseGet(() -> jobs.stream()
                             .filter(job -> !job.followsCurtailment() && isBeforeTheFirstDay(job))
                             .map(job -> job.auction().id().toString())
                             .collect(Collectors.toSet()));
         }
         try {
-            shelf.keepEarlier(cluster(), earlier);
+            shelf.keepEarlier(earlier);
         } catch (UncheckedIOException e) {
             // A full disk must not stop the listings.
             log.trouble("output", e);
@@ -115,9 +112,8 @@ final class Publisher {
         List<Job> jobs = new ArrayList<>();
         for (AuctionInfo auction : auctions) {
             if (auction.stage() == Stage.SETTLED) {
-                String name = names.add(auction.name())
-                        ? auction.name()
-                        : auction.name() + "@" + auction.id().toString().substring(0, ID_DIGITS);
+                String name =
+                        names.add(auction.name()) ? auction.name() : auction.name() + "@" + Shelf.tag(auction.id());
                 jobs.add(new Job(name, auction, false));
                 if (curtailments(auction) > 0) {
                     jobs.add(new Job(name + "+" + curtailments(auction), auction, true));
@@ -210,9 +206,8 @@ final class Publisher {
     }
 
     private void judge(Job job) throws IOException {
-        Path chain = shelf.at(AUDITS, "chain-" + cluster() + ".json");
         Keyboard.Answer answer = setup.keyboard()
-                .give("audit", shelf.at(EVIDENCE, job.name()), "--chain=" + chain, "--json", setup.audit());
+                .give("audit", shelf.at(EVIDENCE, job.name()), "--chain=" + shelf.chain(), "--json", setup.audit());
         boolean passed = answer.exit() == Exit.OK.code();
         Path report = report(job, passed ? "passed" : "failed");
         if (passed) {
@@ -224,12 +219,8 @@ final class Publisher {
         }
     }
 
-    private String cluster() {
-        return client.cluster().id().toString().substring(0, ID_DIGITS);
-    }
-
     private Path report(Job job, String verdict) {
-        return shelf.at(AUDITS, job.name() + "." + verdict + ".json");
+        return shelf.at(Shelf.AUDITS, job.name() + "." + verdict + ".json");
     }
 
     private boolean hasDocuments(Digest auction) {

@@ -46,8 +46,9 @@ public final class Rounds {
         this.setup = setup;
         this.client = client;
         this.log = new Log(lines);
-        Shelf shelf = new Shelf(setup.out());
-        this.lister = new Lister(setup, client.reader(), shelf, log, gauges);
+        Shelf shelf = new Shelf(setup.out(), client.cluster());
+        shelf.requireOwn();
+        this.lister = new Lister(setup, client, shelf, log, gauges);
         this.publisher = new Publisher(setup, client, shelf, log);
         gauges.set(Gauges.Kind.ROUND_TIMESTAMP_SECONDS, Instant.now().getEpochSecond());
     }

@@ -1,5 +1,6 @@
 package gavel.cli.daily;
 
+import gavel.protocol.Cluster;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
@@ -14,8 +15,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -23,6 +27,10 @@ import org.apache.commons.io.FileUtils;
 /** The output folder. What is published there appears whole, by one rename, and is never replaced. */
 final class Shelf {
     static final String PUBLIC = "public";
+    static final String AUDITS = "audits";
+
+    private static final int TAG_DIGITS = 12;
+    private static final Pattern OF_A_CLUSTER = Pattern.compile("(?:chain|\\.before)-(\\p{XDigit}{12})(?:\\.json)?");
 
     /** A file system commits together the syncs that wait together. */
     private static final int SYNCS_AT_ONCE = 64;
@@ -33,9 +41,40 @@ final class Shelf {
     }
 
     private final Path root;
+    private final Cluster cluster;
 
-    Shelf(Path root) {
+    Shelf(Path root, Cluster cluster) {
         this.root = root;
+        this.cluster = cluster;
+    }
+
+    /** The start of an id, which tells folders and files of one name apart. */
+    static String tag(Digest id) {
+        return id.toString().substring(0, TAG_DIGITS);
+    }
+
+    /** Everything here goes by an auction's name, which only a cluster and its heirs never use twice. */
+    void requireOwn() {
+        List<String> clusters = Stream.of(chain(), earlierFile())
+                .map(DurableFiles::parent)
+                .filter(Presence::isFolder)
+                .flatMap(folder -> FileUtils.listFiles(folder.toFile(), null, false).stream())
+                .map(file -> OF_A_CLUSTER.matcher(file.getName()))
+                .filter(Matcher::matches)
+                .map(name -> name.group(1))
+                .toList();
+        if (!clusters.isEmpty()
+                && Stream.concat(Stream.of(cluster.id()), cluster.roster().predecessor().stream())
+                        .map(Shelf::tag)
+                        .noneMatch(clusters::contains)) {
+            throw new IllegalArgumentException(
+                    "%s has the auctions of another cluster, whose id begins with %s. Give --out a new folder"
+                            .formatted(root, clusters.getFirst()));
+        }
+    }
+
+    Path chain() {
+        return at(AUDITS, "chain-" + tag(cluster.id()) + ".json");
     }
 
     Path at(String kind, String name) {
@@ -51,25 +90,25 @@ final class Shelf {
         DurableFiles.write(at("done", name), (auction + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    /** The ids of the auctions that had settled when this folder was first used for a cluster, and that it leaves out. */
-    Optional<Set<String>> earlier(String cluster) {
+    /** The ids of the auctions that had settled when this folder was first used for the cluster, and that it leaves out. */
+    Optional<Set<String>> earlier() {
         try {
-            return Presence.exists(earlierFile(cluster))
-                    ? Optional.of(Set.copyOf(Files.readAllLines(earlierFile(cluster))))
+            return Presence.exists(earlierFile())
+                    ? Optional.of(Set.copyOf(Files.readAllLines(earlierFile())))
                     : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    void keepEarlier(String cluster, Set<String> ids) {
-        if (!Presence.exists(earlierFile(cluster))) {
-            DurableFiles.write(earlierFile(cluster), String.join("\n", ids).getBytes(StandardCharsets.UTF_8));
+    void keepEarlier(Set<String> ids) {
+        if (!Presence.exists(earlierFile())) {
+            DurableFiles.write(earlierFile(), String.join("\n", ids).getBytes(StandardCharsets.UTF_8));
         }
     }
 
-    private Path earlierFile(String cluster) {
-        return at("done", ".before-" + cluster);
+    private Path earlierFile() {
+        return at("done", ".before-" + tag(cluster.id()));
     }
 
     /** Runs the work, unless another copy is at its own. The lock ends with the process. */

@@ -24,7 +24,7 @@ record Document(String name, String base64) {
     }
 
     List<Wish> wishes(AccountFolder folder) {
-        return new Submission(folder, name, newAcknowledgement(folder)).read(content());
+        return new Submission(folder, name, newAcknowledgement(folder)).preview(content());
     }
 
     /** The answer has the acknowledgement, if there is one. The folder keeps a copy. */

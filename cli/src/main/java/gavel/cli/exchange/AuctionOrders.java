@@ -97,6 +97,10 @@ final class AuctionOrders {
                         "List a delivery that starts before the close (past), or that another auction has offered (resale).")
         private Set<DeliverySlips.Kind> allowed = Set.of();
 
+        /** For the calendar, which may have been paused since it looked at the auctions. */
+        @Option(names = "--new-name", hidden = true)
+        private boolean needsNewName;
+
         /** The rules where the options say nothing. */
         abstract MarketRules usualRules(Client client, String name);
 
@@ -177,7 +181,7 @@ final class AuctionOrders {
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
             // Beside the file, since whoever can read there has the reserves anyway.
             Path salts = file.resolveSibling(".gavel-salts");
-            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts));
+            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts, needsNewName));
             Digest id = listing.id(client.cluster());
             int withoutReserve = Collections.frequency(reserves, Money.ZERO);
             print(

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.cli.CapacityFiles;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -18,7 +19,6 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.sheet.Sheet;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -74,17 +74,8 @@ abstract class ExchangeAction extends ClusterAction {
         return _ -> rows;
     }
 
-    /** Throws if a later revision has been given with a key in this folder. */
     final CapacityDocument capacityDocument(Client client, Path file, String auction) {
-        CapacityDocument document = CapacityDocument.read(file.toString(), content(file), auction);
-        Path revisions = besideKey("capacity-documents");
-        try {
-            document.requireLatest(revisions, client.cluster().id());
-        } catch (UncheckedIOException _) {
-            // That must not keep a cut in capacity from the market.
-            note(revisions + " cannot be used, so an older revision of this document would not be noticed.");
-        }
-        return document;
+        return new CapacityFiles(keyFile(), client.cluster().id(), this::note).read(file, content(file), auction);
     }
 
     /** Gives one order, and prints {@code done}, or {@code repeated} if it changed nothing. */

@@ -108,6 +108,11 @@ public final class BidDocument {
         return List.copyOf(wishes);
     }
 
+    /** Empty unless it names exactly one. */
+    Optional<String> auction() {
+        return auctions.stream().findFirst().filter(_ -> auctions.size() == 1);
+    }
+
     Interval period() {
         return period;
     }

@@ -86,15 +86,9 @@ public final class CapacityDocument {
     private record Offer(Flow flow, Product product) {}
 
     private final String source;
-    private final String name;
-    private final Given revision;
     private final List<Offer> offers = new ArrayList<>();
 
     private CapacityDocument(String source, Element document, String auction) {
-        if (!document.is("Publication_MarketDocument", "451-3:publicationdocument:7")
-                && !document.is("Capacity_MarketDocument", "451-3:capacitydocument:8")) {
-            throw document.isNot("a publication (version 7) or a capacity document (version 8)");
-        }
         document.one("type").require("documents of capacity", "A31", "A26", "A13");
         check(document, OF_THE_DOCUMENT);
         document.optional("docStatus")
@@ -114,22 +108,43 @@ public final class CapacityDocument {
             }
         }
         this.source = source;
-        this.name = document.optional("sender_MarketParticipant.mRID")
-                        .map(Element::text)
-                        .orElse("") + " " + document.one("mRID").text();
-        this.revision = new Given(
-                document.one("revisionNumber").whole(1, Revisions.MOST),
-                Revisions.hash(auction),
-                points.whole(),
-                Revisions.NO_BIDS);
     }
 
-    /** @param auction the name that the document must give, if it gives one */
+    /** If the document names an auction, that must be this one. */
     public static CapacityDocument read(String source, byte[] file, String auction) {
-        return Element.read(source, file, document -> new CapacityDocument(source, document, auction));
+        return Element.read(source, file, document -> new CapacityDocument(source, ofCapacity(document), auction));
     }
 
-    /** @param terms with none, lots have no reserve and no listed deposit */
+    /**
+     * Throws if this folder has been given a later revision for this cluster and auction. Otherwise it remembers this one. It comes
+     * before {@link #read}, since a revision that is refused, as a cancellation is, outdates the others all the same.
+     */
+    public static void requireLatest(String source, byte[] file, String auction, Digest cluster, Path folder) {
+        Element.read(source, file, root -> {
+            Element document = ofCapacity(root);
+            String sender = document.optional("sender_MarketParticipant.mRID")
+                    .map(Element::text)
+                    .orElse("");
+            Revisions known = new Revisions(folder.resolve(Revisions.hash(
+                    cluster.toString(), sender, document.one("mRID").text())));
+            Given given = new Given(
+                    document.one("revisionNumber").whole(1, Revisions.MOST),
+                    Revisions.hash(auction),
+                    Interval.in(document.one("period.timeInterval")));
+            int latest = Revisions.in(known.files().stream())
+                    .filter(it -> it.isFor(given.auction(), given.period()))
+                    .map(Given::revision)
+                    .reduce(0, Math::max);
+            if (latest > given.revision()) {
+                throw new IllegalArgumentException("it is revision %d, and this machine has been given revision %d"
+                        .formatted(given.revision(), latest));
+            }
+            known.add(given.fileName());
+            return given;
+        });
+    }
+
+    /** With no terms, lots have no reserve and no listed deposit. */
     public List<Imports.Offered> lots(List<Terms> terms) {
         Map<String, Terms> byBorder = terms.stream().collect(Collectors.toMap(Terms::border, it -> it, (one, _) -> {
             throw new IllegalArgumentException("the terms have two rows for the border " + one.border());
@@ -150,20 +165,12 @@ public final class CapacityDocument {
                 .toList();
     }
 
-    /** Throws if this folder has been given a later revision for this cluster. Otherwise it remembers this one. */
-    public void requireLatest(Path folder, Digest cluster) {
-        Revisions known = new Revisions(folder.resolve(Revisions.hash(cluster.toString(), name)));
-        int latest = Revisions.in(known.files().stream())
-                .filter(it -> it.isFor(revision.auction(), revision.period()))
-                .map(Given::revision)
-                .reduce(0, Math::max);
-        if (latest > revision.revision()) {
-            throw Element.unused(
-                    source,
-                    "it is revision %d, and this machine has been given revision %d"
-                            .formatted(revision.revision(), latest));
+    private static Element ofCapacity(Element document) {
+        if (!document.is("Publication_MarketDocument", "451-3:publicationdocument:7")
+                && !document.is("Capacity_MarketDocument", "451-3:capacitydocument:8")) {
+            throw document.isNot("a publication (version 7) or a capacity document (version 8)");
         }
-        known.add(revision.fileName());
+        return document;
     }
 
     private static void checkSeries(Element series, String auction) {

@@ -26,6 +26,9 @@ final class RevisionClaim {
     private @Nullable Given claimed;
     private boolean isOutdated;
 
+    /** Empty until it is known. */
+    private String listing = "";
+
     RevisionClaim(AccountFolder account, BidDocument document) {
         Path all = account.path().resolve("documents");
         String name = document.id().name();
@@ -40,13 +43,21 @@ final class RevisionClaim {
                 .toArray(String[]::new));
     }
 
-    /** Whether another attempt may have sent these very bids, and no later revision is known. */
+    /** Whether another attempt may have sent these very bids to this listing, and no later revision is known. */
     boolean isRepeat() {
         return !isOutdated
                 && others("")
                         .anyMatch(it -> it.revision() == revision
                                 && it.bids().equals(bids)
+                                && (listing.isEmpty() || it.listing().equals(listing))
                                 && it.period().overlaps(document.period()));
+    }
+
+    /** Outdates the earlier revisions at once. Commands that wait for a quorum may wake in any order. */
+    void announce() {
+        document.auction()
+                .ifPresent(
+                        name -> revisions.add(new Given(revision, Revisions.hash(name), document.period()).fileName()));
     }
 
     /**
@@ -54,9 +65,10 @@ final class RevisionClaim {
      *
      * @param replaces whether the bids that it lacks are withdrawn, as a later revision needs
      */
-    void make(Listing listing, boolean replaces) {
-        Given own = new Given(revision, Revisions.hash(listing.name()), document.period(), bids);
-        Interval deliveries = Flow.span(listing);
+    void make(Listing meant, boolean replaces) {
+        listing = Revisions.hash(meant);
+        Given own = new Given(revision, Revisions.hash(meant.name()), document.period(), bids, listing);
+        Interval deliveries = Flow.span(meant);
         check(own, deliveries, replaces);
         revisions.add(own.fileName() + attempt);
         claimed = own;
@@ -106,7 +118,8 @@ final class RevisionClaim {
                 Revisions.in(revisions.files().stream().filter(file -> !file.endsWith(attempt))),
                 byStart.files().stream()
                         .filter(file -> file.matches("[0-9]{1,3}"))
-                        .map(file -> new Given(Integer.parseInt(file), auction, document.period(), content(file))));
+                        .map(file ->
+                                new Given(Integer.parseInt(file), auction, document.period(), content(file), listing)));
     }
 
     private String content(String file) {

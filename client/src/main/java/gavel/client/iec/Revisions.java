@@ -1,5 +1,6 @@
 package gavel.client.iec;
 
+import gavel.protocol.Listing;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
@@ -24,25 +25,32 @@ record Revisions(Path folder) {
     static final int MOST = 999;
 
     private static final Domain DOCUMENT = new Domain("bid-document");
-    private static final Pattern NAME = Pattern.compile("(\\d{1,3})_(\\w{64})_(\\d{1,12})_(\\d{1,12})_([a-z0-9]+).*");
+    private static final Pattern NAME =
+            Pattern.compile("(\\d{1,3})_(\\w{64})_(\\d{1,12})_(\\d{1,12})_([a-z0-9]+)_([a-z0-9]+).*");
 
     /**
      * @param auction the hash of its name, which a postponement keeps
      * @param bids the hash of those that may have been sent
+     * @param listing the hash of the one that they were sent to
      */
-    record Given(int revision, String auction, Interval period, String bids) {
+    record Given(int revision, String auction, Interval period, String bids, String listing) {
+        /** One of which nothing was sent. */
+        Given(int revision, String auction, Interval period) {
+            this(revision, auction, period, NO_BIDS, NO_BIDS);
+        }
+
         /** Some back offices give every document one name, and some exchanges every day's auction. */
         boolean isFor(String otherAuction, Interval deliveries) {
             return auction.equals(otherAuction) && period.overlaps(deliveries);
         }
 
         Given unsent() {
-            return new Given(revision, auction, period, NO_BIDS);
+            return new Given(revision, auction, period);
         }
 
         String fileName() {
             return revision + "_" + auction + "_" + period.start().getEpochSecond() + "_"
-                    + period.end().getEpochSecond() + "_" + bids;
+                    + period.end().getEpochSecond() + "_" + bids + "_" + listing;
         }
     }
 
@@ -65,7 +73,8 @@ record Revisions(Path folder) {
                         Integer.parseInt(name.group(1)),
                         name.group(2),
                         new Interval(time(name.group(3)), time(name.group(4))),
-                        name.group(5)));
+                        name.group(5),
+                        name.group(6)));
     }
 
     void add(String fileName) {
@@ -76,6 +85,11 @@ record Revisions(Path folder) {
         MessageDigest hash = DOCUMENT.start();
         Stream.of(lines).forEachOrdered(line -> hash.update((line + "\n").getBytes(StandardCharsets.UTF_8)));
         return Digest.read(hash.digest(), 0).toString();
+    }
+
+    /** Short enough for a file's name, beside the others. */
+    static String hash(Listing listing) {
+        return DOCUMENT.hash(listing).toString().substring(0, 32);
     }
 
     private static Instant time(String seconds) {

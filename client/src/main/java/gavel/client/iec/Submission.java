@@ -50,13 +50,21 @@ public final class Submission {
         this.acknowledgement = acknowledgement;
     }
 
+    /** Its bids. From now on the folder refuses the document's earlier revisions. */
     public List<Wish> read(byte[] file) {
+        List<Wish> wishes = preview(file);
+        claim = new RevisionClaim(folder, Objects.requireNonNull(document));
+        claim.announce();
+        return wishes;
+    }
+
+    /** The same with no trace, for a document that is not to be sent. */
+    public List<Wish> preview(byte[] file) {
         document = BidDocument.read(source, file, (named, from) -> {
             id = Optional.of(named);
             sender = from.orElse(sender);
         });
         document.requireBetween(parties);
-        claim = new RevisionClaim(folder, document);
         return document.wishes();
     }
 

@@ -74,8 +74,10 @@ final class Waiter {
         boolean isDialsTurn = delivery.hasAsked() && transport.random().nextInt(TRIES_PER_DIAL) == 0;
         // A dial that must wait for its turn is no better than a connection that has failed.
         boolean makesDo = routes.dials.isSpent()
-                && routes.best(attempts.asked(), route -> route.isOpen() && !route.isSilent(nowNs)).isPresent();
-        boolean mayDial = !makesDo && (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes))
+                && routes.best(attempts.asked(), route -> route.isOpen() && !route.isSilent(nowNs))
+                        .isPresent();
+        boolean mayDial = !makesDo
+                && (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes))
                 && !routes.isServedSlowly();
         boolean cornered = !makesDo && attempts.isCornered(routes);
         if (!isHeld()

@@ -17,6 +17,8 @@ public final class Endings {
     private Endings() {}
 
     /**
+     * The answer that enough validators agree on.
+     *
      * @param hasEnded whether an answer says that this very auction has ended
      * @param current asks without that belief
      */
