@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>gavel</groupId>
   <artifactId>gavel-parent</artifactId>
-  <version>6.0.0</version>
+  <version>7.0.0</version>
   <packaging>pom</packaging>
   <name>Gavel</name>
   <description>A sealed-bid auction cluster</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>gavel</groupId>
     <artifactId>gavel-parent</artifactId>
-    <version>6.0.0</version>
+    <version>7.0.0</version>
   </parent>
   <artifactId>gavel-client</artifactId>
   <description>The library for bidders, the exchange, readers and auditors</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>gavel</groupId>
     <artifactId>gavel-parent</artifactId>
-    <version>6.0.0</version>
+    <version>7.0.0</version>
   </parent>
   <artifactId>gavel-rehearsal</artifactId>
   <description>Workloads, local clusters, faults, dishonest validators and the record checker</description>
