@@ -26,8 +26,8 @@ final class ServerLoop {
     /** The same for a header or a parameter. */
     private static final long FIELD_BYTES = 128;
 
-    /** Netty keeps the address, and Vert.x a string of it. */
-    private static final long ADDRESS_COPIES = 2;
+    /** Netty keeps the bytes of an address or a header, and a string of them too. */
+    private static final long TEXT_COPIES = 2;
 
     /** Vert.x also keeps the query apart, and decoded with up to two bytes for a character. */
     private static final long QUERY_COPIES = 3;
@@ -121,11 +121,13 @@ final class ServerLoop {
     private static long headBytes(HttpServerRequest request) {
         String address = Objects.toString(request.uri(), "");
         long bytes = REQUEST_BYTES
-                + ADDRESS_COPIES * address.length()
+                + TEXT_COPIES * address.length()
                 + QUERY_COPIES * Objects.toString(request.query(), "").length()
                 + FIELD_BYTES * Incoming.parametersIn(address);
         for (Map.Entry<String, String> header : request.headers()) {
-            bytes += FIELD_BYTES + header.getKey().length() + header.getValue().length();
+            bytes += FIELD_BYTES
+                    + TEXT_COPIES
+                            * (header.getKey().length() + header.getValue().length());
         }
         return bytes;
     }
