@@ -631,7 +631,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "return grant(key);"),
             bug("amendments that hold in the order logged", RESULTS_MATCH_THE_MODEL)
                     .on("grid faults")
-                    .in("protocol.ledger.Amendments", "old.outlasts(order) ? old : fresh", "fresh"),
+                    .in("protocol.ledger.Amendments", "return order.height() <= height", "return false"),
             bug("refunds that are each within the charge", MONEY_MATCHES_THE_MODEL + "|" + NOTHING_THROWS)
                     .on("grid faults")
                     .in("protocol.ledger.LotOrders", "cents <= charged", "refund.amount().cents() <= charged"),
