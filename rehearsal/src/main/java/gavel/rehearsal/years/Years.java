@@ -186,8 +186,9 @@ public final class Years {
             tradeOnBareQuorums(next, heir);
             audit(heir, new Postponement(heir, exchange).hold(), Postponement.ROWS);
             note.accept("A key was changed, and an auction cancelled and listed again. It passed its audit.");
+            // The old validators ask the new ones whether the exchange's key may still read.
+            audit(auctions.getLast());
         }
-        audit(auctions.getLast());
         note.accept(
                 "After the handover the balances and the same bids read the same, and an old day passed its audit.");
     }
