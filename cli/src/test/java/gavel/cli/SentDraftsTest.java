@@ -25,7 +25,8 @@ class SentDraftsTest extends Market {
         enrol("prompt");
         Path prompt = signed("exchange change-key prompt --revoke " + newKey());
         open("slow");
-        Path slow = signed("exchange change-key slow --revoke " + newKey());
+        String revoke = "exchange change-key slow --revoke " + newKey();
+        Path slow = signed(revoke);
         assertThat(ok("exchange send %s --key %s", prompt, folder.resolve("absent.key")))
                 .contains("prompt has the new key", "It reached slow");
         weather.advanceClocks(Duration.ofMinutes(10));
@@ -36,6 +37,9 @@ class SentDraftsTest extends Market {
         assertThat(failed("exchange send %s --key %s", slow, folder.resolve("absent.key"))
                         .out())
                 .contains("It may NOT have reached slow");
+        assertThat(failed(revoke).out())
+                .as("on a machine with no note of the first attempt")
+                .contains("It did NOT reach slow");
         assertThat(ok("exchange send %s", prompt)).contains("had that key already", "It reached slow");
     }
 

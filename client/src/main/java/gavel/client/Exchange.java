@@ -139,11 +139,8 @@ public final class Exchange {
         return order(new Instruction.Suspend(account, false));
     }
 
-    /** The date of the last one. It is empty if the ledger remembers none. */
-    public CompletableFuture<Optional<Long>> readmittedNs(String account) {
-        return Futures.map(
-                ask(Urls.readmission(Names.check("account", account)), Replies.Readmission.class, Optional.empty()),
-                Replies.Readmission::issuedNs);
+    public CompletableFuture<Replies.BarDates> barDates(String account) {
+        return ask(Urls.barDates(Names.check("account", account)), Replies.BarDates.class, Optional.empty());
     }
 
     /**

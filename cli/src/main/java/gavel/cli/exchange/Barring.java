@@ -12,6 +12,7 @@ import gavel.client.UrgentOrder;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Names;
+import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Outcome;
@@ -139,14 +140,20 @@ final class Barring {
 
     private Reach reachSince(FirstAttempt attempts, Outcome.Barred outcome) {
         Client client = giving.client();
+        Optional<Replies.BarDates> dates = attempts.isRepeated() || outcome.repeated()
+                ? Optional.of(Futures.await(giving.exchange().barDates(account)))
+                : Optional.empty();
         Optional<Long> readmittedNs = replacement.isEmpty() && attempts.isRepeated()
-                ? Futures.await(giving.exchange().readmittedNs(account))
+                ? dates.flatMap(Replies.BarDates::readmittedNs)
                         .or(() -> readmittedEarlierNs(
                                 attempts.within(Long.MAX_VALUE).cluster()))
                 : Optional.empty();
+        // Another machine may have given it first.
+        Optional<Long> loggedNs =
+                dates.flatMap(replacement.isEmpty() ? Replies.BarDates::suspendedNs : Replies.BarDates::revokedNs);
         long nowNs = Futures.await(client.reader().clockNs());
         FirstAttempt.Attempt given = attempts.within(nowNs - readmittedNs.orElse(0L));
-        long givenNs = nowNs - given.ageNs();
+        long givenNs = Math.min(nowNs - given.ageNs(), loggedNs.orElse(Long.MAX_VALUE));
         Reach reach = reachIn(client, outcome, givenNs);
         if (!given.cluster().equals(client.cluster().id())) {
             addEarlierClusters(reach, given.cluster(), givenNs);
@@ -157,8 +164,9 @@ final class Barring {
     private Optional<Long> readmittedEarlierNs(Digest since) {
         for (Cluster cluster : earlierClustersFrom(since).reversed()) {
             try (Network old = new Network(cluster)) {
-                Optional<Long> found =
-                        Futures.await(old.client().exchange(command.key()).readmittedNs(account));
+                Optional<Long> found = Futures.await(
+                                old.client().exchange(command.key()).barDates(account))
+                        .readmittedNs();
                 if (found.isPresent()) {
                     return found;
                 }

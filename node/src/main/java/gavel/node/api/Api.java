@@ -126,7 +126,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),
                 get(Urls.keys(":auction", ":account"), exchange::keys),
-                get(Urls.readmission(":account"), exchange::readmission),
+                get(Urls.barDates(":account"), exchange::barDates),
                 get(Urls.OPENAPI, request -> request.replyFile("application/yaml", DESCRIPTION))
                         .openTo(ANYONE));
     }

@@ -117,11 +117,14 @@ final class ExchangeRoutes {
         });
     }
 
-    void readmission(Request request) {
+    void barDates(Request request) {
         String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
         backend.onCore(
                 request,
-                () -> request.reply(new Replies.Readmission(backend.ledger().readmittedNs(name))));
+                () -> request.reply(new Replies.BarDates(
+                        backend.ledger().readmittedNs(name),
+                        backend.ledger().barredNs(new Instruction.Suspend(name, true).topic()),
+                        backend.ledger().barredNs(Instruction.Drop.keys(name).topic()))));
     }
 
     void payouts(Request request) {

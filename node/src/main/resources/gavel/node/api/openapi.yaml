@@ -698,18 +698,18 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/AuctionKeys"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/readmissions/{account}:
+  /v1/bar-dates/{account}:
     get:
-      operationId: readmission
-      summary: The date of an account's last readmission, for the exchange
+      operationId: barDates
+      summary: The dates of an account's last readmission, and of the suspension and the revocation that stand, for the exchange
       security: [{pass: []}]
       parameters:
         - {name: account, in: path, required: true, schema: {type: string}}
       responses:
         "200":
-          description: It has no date unless one of the latest 4,096 orders is such a readmission.
+          description: It has only the dates of orders that are among the latest 4,096.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Replies.Readmission"}}
+            application/json: {schema: {$ref: "#/components/schemas/Replies.BarDates"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/terms:
@@ -2193,6 +2193,13 @@ components:
         placement: {$ref: "#/components/schemas/Digest"}
         balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
         next: {type: integer}
+    Replies.BarDates:
+      type: object
+      required: []
+      properties:
+        readmittedNs: {type: string, pattern: '^-?[0-9]+$'}
+        suspendedNs: {type: string, pattern: '^-?[0-9]+$'}
+        revokedNs: {type: string, pattern: '^-?[0-9]+$'}
     Replies.BarredKey:
       type: object
       required: [barred, present]
@@ -2283,11 +2290,6 @@ components:
       required: []
       properties:
         placement: {$ref: "#/components/schemas/Digest"}
-    Replies.Readmission:
-      type: object
-      required: []
-      properties:
-        issuedNs: {type: string, pattern: '^-?[0-9]+$'}
     Replies.Rules:
       type: object
       required: [edition]

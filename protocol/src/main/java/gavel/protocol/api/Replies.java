@@ -163,8 +163,8 @@ public final class Replies {
     /** The digest of an unsettled auction's listing with its sealed reserves. */
     public record Terms(Digest digest) {}
 
-    /** The date of an account's last readmission, if the ledger remembers one. */
-    public record Readmission(Optional<Long> issuedNs) {}
+    /** The dates of an account's last readmission, and of the suspension and the revocation that stand, if the ledger remembers them. */
+    public record BarDates(Optional<Long> readmittedNs, Optional<Long> suspendedNs, Optional<Long> revokedNs) {}
 
     public record Payouts(List<Payout> payouts, Optional<Integer> next) {
         /** Whole payouts from the one with this number on, until they have as many rows as a page of accounts. */

@@ -94,8 +94,8 @@ public final class Urls {
         return auction(auction) + "/keys/" + account;
     }
 
-    public static String readmission(String account) {
-        return "/v1/readmissions/" + account;
+    public static String barDates(String account) {
+        return "/v1/bar-dates/" + account;
     }
 
     public static String entries(Digest auction) {

@@ -296,6 +296,15 @@ public final class Ledger {
                 .map(OrderMemory.Decided::issuedNs);
     }
 
+    /** The date of the last order on this topic that took effect, if that is a suspension or a revocation and is still remembered. */
+    public Optional<Long> barredNs(Digest topic) {
+        return orders.decidedOn(topic).stream()
+                .filter(OrderMemory.Decided::tookEffect)
+                .max(Comparator.comparingLong(OrderMemory.Decided::height))
+                .filter(order -> order.outcome() instanceof Outcome.Barred)
+                .map(OrderMemory.Decided::issuedNs);
+    }
+
     /** Whether the command belongs in the next block. */
     public boolean wants(Command command) {
         return switch (command) {

@@ -34,7 +34,11 @@ public final class OrderMemory {
      *
      * @param height the block that holds the order
      */
-    public record Decided(Digest order, long issuedNs, long height, Outcome outcome) {}
+    public record Decided(Digest order, long issuedNs, long height, Outcome outcome) {
+        boolean tookEffect() {
+            return !outcome.isRepeat() && !(outcome instanceof Outcome.Refused);
+        }
+    }
 
     public record Reference(String name, Digest content) {}
 
@@ -134,9 +138,7 @@ public final class OrderMemory {
         return Optional.ofNullable(byOrder.get(order))
                 .map(own -> Optional.ofNullable(topics.get(order)).stream()
                         .flatMap(known -> decidedOn(known.topic()).stream())
-                        .filter(other -> other.height() > own.height())
-                        .map(Decided::outcome)
-                        .anyMatch(later -> !later.isRepeat() && !(later instanceof Outcome.Refused)));
+                        .anyMatch(other -> other.height() > own.height() && other.tookEffect()));
     }
 
     /** Call it before the order is remembered. */
