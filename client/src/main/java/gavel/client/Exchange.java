@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 public final class Exchange {
     private final Client client;
     private final Cluster cluster;
-    private final Orders orders;
     private final SigningKey key;
     private final Signing signing;
 
@@ -48,7 +47,6 @@ public final class Exchange {
     private Exchange(Client client, SigningKey key, Optional<Path> undecided) {
         this.client = client;
         this.cluster = client.cluster();
-        this.orders = client.orders();
         this.key = key;
         this.signing = new Signing(client, key, new UndecidedOrders(cluster, key.verifyingKey(), undecided));
     }
