@@ -119,14 +119,14 @@ class WrongBidTest {
     }
 
     @Test
-    void aWithdrawalEndsItsLineInALateBookAndWarnsOfTheRest() {
+    void aWithdrawalEndsNoOtherBidOfALateBookInPlaceOfItsOwn() {
         check("""
                 main> place north 30 a
                 main held_commit> set north 50 b #1, north 40 #2
                 other> withdraw north a
-                exits 1
+                exits 0
                 arrive
-                stands north 40
+                stands nothing
                 """);
     }
 

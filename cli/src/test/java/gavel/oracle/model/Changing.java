@@ -5,8 +5,10 @@ import gavel.oracle.history.Step;
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
 import gavel.oracle.model.Course.Warning;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -23,6 +25,50 @@ record Changing(Reading reading, Row row, boolean beneath) {
     }
 
     private Stream<Course> courses() {
+        return unlessMoved()
+                .map(course -> course instanceof Send send
+                                && mayBeMoved(send.sealed().getFirst().place())
+                        ? Stop.MISFIT
+                        : course);
+    }
+
+    /** It "stops while a book from your folder that may yet count has that bid on another line, or another bid on its line". */
+    private boolean mayBeMoved(Place line) {
+        boolean describes = !row.reference().isEmpty()
+                || (reading.given().verb() == Step.Verb.WITHDRAW && row.ask().isPresent());
+        Bid bid = Stream.of(
+                        reading.hoped().standingOrWaiting(),
+                        reading.firm().standingOrWaiting(),
+                        reading.hoped().withdrawn())
+                .map(bids -> bids.get(line))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        if (bid == null || (!describes && row.line() > 0)) {
+            return false;
+        }
+        Map<Place, Bid> rows = new HashMap<>();
+        reading.pending()
+                .filter(Instruction::isBook)
+                .sorted(Comparator.comparingInt(Instruction::step))
+                .forEach(book -> book.bids().forEach((place, its) -> {
+                    if (place.lot().equals(line.lot())
+                            && reading.firm()
+                                    .last(place)
+                                    .filter(it -> it.isLaterThan(book))
+                                    .isEmpty()) {
+                        rows.put(place, its);
+                    }
+                }));
+        return rows.entrySet().stream()
+                .anyMatch(its -> its.getKey().equals(line)
+                        != (!describes
+                                || (bid.reference().isEmpty()
+                                        ? its.getValue().ask().equals(bid.ask())
+                                        : its.getValue().reference().equals(bid.reference()))));
+    }
+
+    private Stream<Course> unlessMoved() {
         if (reading.given().verb() == Step.Verb.REPLACE) {
             return Stream.of(replace());
         } else if (row.ask().isPresent()) {

@@ -212,10 +212,17 @@ public final class Judge {
                 .arrivals(at, false)
                 .map(world -> world.change(underway.sending(), it -> it.withSenders(-leaving)))
                 .flatMap(world -> afterRefusals(underway, world, at))
+                .flatMap(world -> withItsCurves(underway, world, at, isDone))
                 .map(world -> new Branch(
                         world,
                         underway.branch.objection.or(() ->
                                 Hearing.objection(underway.start, underway.course, new Reading(given, world, at)))));
+    }
+
+    /** A change that is left unconfirmed may not have come so far. */
+    private static Stream<World> withItsCurves(Underway underway, World world, Terms at, boolean isDone) {
+        World kept = underway.course instanceof Send send ? new Curves(underway.start, send).kept(world, at) : world;
+        return isDone ? Stream.of(kept) : Stream.of(kept, world).distinct();
     }
 
     /** What the listing no longer takes may be refused, or stay unconfirmed as its folder's last word. */

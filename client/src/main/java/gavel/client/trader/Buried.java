@@ -36,7 +36,8 @@ final class Buried {
                     slots.add(word.slot);
                 }
                 firm = firm == null ? word : firm;
-                isPast |= !firm.saysTheSame(word);
+                // A bid keeps its rank across a sweep of its own date.
+                isPast |= !firm.saysTheSame(word) && !word.sweeps();
             }
         }
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -123,6 +124,7 @@ final class Changing {
         LineView line = view.line(old.id);
         String reference = reference(name, old);
         planner.say(line, ask, deposit, old.name(), reference);
+        keepTo(row.bid(), old);
         Action action = keepsAsk && keepsDeposit ? Action.KEEP : Action.REPLACE;
         planner.add(Step.on(line, action, line.shown(), reference, ask, deposit, slips));
     }
@@ -227,11 +229,36 @@ final class Changing {
             Revision revision = planner.revisionAbove(id.lot(), lines);
             planner.seal(planner.draft(line, revision, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Scope.LINE));
             Optional<Word> bid = found.or(line::shown);
+            bid.filter(it -> it.id.equals(id)).ifPresent(it -> keepTo(name, it));
             Step step =
                     Step.withdrawing(line, bid.map(it -> reference(name, it)).orElse(name.reference()));
             planner.add(bid.filter(it -> !it.id.equals(id))
                     .map(it -> step.about(view.line(it.id).bid(it)))
                     .orElse(step));
+        }
+    }
+
+    /** Unless only its line was given, the change means this bid, wherever a book puts it. */
+    private void keepTo(BidName given, Word bid) {
+        boolean isOnlyPlace = finder.spelledOut(given).isOnlyPlace()
+                && (given.lot().isEmpty() || given.which().isEmpty())
+                && planner.consent.shown().isEmpty();
+        if (isOnlyPlace && !given.line().isEmpty()) {
+            return;
+        }
+        Predicate<Word> isThatBid =
+                row -> isOnlyPlace || (bid.isNamed() ? row.mark == bid.mark : row.amount.equals(bid.amount));
+        List<Word> rows = view.staged().getOrDefault(bid.id.lot(), Map.of()).values().stream()
+                .filter(row -> row.isOwn() && !row.isWithdrawal())
+                .toList();
+        if (rows.stream().anyMatch(row -> row.id.equals(bid.id) != isThatBid.test(row))) {
+            mistake(
+                    given,
+                    "a book from this folder may yet move this bid: set a book again first, or withdraw by lot or line");
+        }
+        // The sole bid on a lot that is sold whole is that lot's, whichever row a book has there.
+        if (!isOnlyPlace || planner.setting.terms().delivery(bid.id.lot()).isPresent()) {
+            planner.keepInPlace(bid);
         }
     }
 

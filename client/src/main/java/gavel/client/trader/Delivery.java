@@ -30,7 +30,7 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
         Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, Survey.BRIEF);
-        Optional<String> doubt = reading.doubt();
+        Optional<String> doubt = reading.doubt().or(this::keepCurves);
         Set<String> lots = lots();
         Outcome outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
         // Another thread's later word may be on its way. Its receipt settles this one too.
@@ -43,6 +43,45 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
             outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
         }
         return outcome;
+    }
+
+    /** Says so if an earlier book may yet take the change to another bid. */
+    private Optional<String> keepCurves() {
+        List<Curve> curves = stored.planned().curves();
+        if (curves.isEmpty()) {
+            return Optional.empty();
+        }
+        boolean isSilent = false;
+        for (int round = 0; round < ROUNDS; round++) {
+            List<Word> words = storeNext(curves);
+            auction.sender.send(words, Progress.NONE, patience);
+            List<Word> lacking = auction.look(
+                    _ -> words.stream().filter(word -> !word.isProven()).toList());
+            isSilent = auction.look(_ -> lacking.stream().anyMatch(word -> word.against.isEmpty()));
+            if (words.isEmpty() || !lacking.isEmpty()) {
+                break;
+            }
+        }
+        // If validators take no more, as at the close, the books that the read has shown are what there is to go by.
+        return isSilent
+                        || auction.look(view -> curves.stream()
+                                .anyMatch(curve ->
+                                        curve.isAstray(view, stored.timing().revision())))
+                ? Optional.of("the lot's other lines are not settled, so an earlier book may move the bid")
+                : Optional.empty();
+    }
+
+    private List<Word> storeNext(List<Curve> curves) {
+        return auction.store.write(() -> {
+            Unsealed unsealed = auction.store.unsealed(auction);
+            unsealed.seal();
+            View view = auction.view();
+            List<Word> words = unsealed.add(curves.stream()
+                    .flatMap(curve -> curve.next(view, stored.timing()).stream())
+                    .toList());
+            unsealed.seal();
+            return words;
+        });
     }
 
     private Outcome deliverBook() {

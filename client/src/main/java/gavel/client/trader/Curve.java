@@ -1,0 +1,139 @@
+package gavel.client.trader;
+
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a change on the bid that was meant. Its entry names only a line, and an earlier book that lands later can put that bid on
+ * another. So once the change has its receipt, the lot's other bids are stated again with its date, and then all that is older there is
+ * swept. Any part of that is harmless, and each bid keeps its rank.
+ *
+ * @param changed the bids that the request found on numbered lines
+ * @param shown the lot's bids as it found them
+ */
+record Curve(String lot, List<Word> changed, Map<LineId, Word> shown) {
+    /** Each change of a longer curve would use up too much of the account's allowance. */
+    static final int MOST_STEPS = 100;
+
+    static Curve of(View view, String lot, List<Word> changed) {
+        return new Curve(
+                lot,
+                changed,
+                view.on(lot).stream()
+                        .flatMap(line -> line.top().stream())
+                        .filter(top -> !top.isWithdrawal())
+                        .collect(Collectors.toMap(top -> top.id, top -> top)));
+    }
+
+    /** What to send next, once all before has its receipt. It is empty when the lot is swept, or must not be. */
+    List<Draft> next(View view, Timing timing) {
+        Revision date = timing.revision();
+        if (!view.isOpen()
+                || isSwept(view, date)
+                || changed.stream().anyMatch(bid -> !isSettled(view.line(bid.id), date))
+                || view.present().sets().ownUncommitted(lot).anyMatch(book -> mayCount(view, book))
+                || view.on(lot).stream().anyMatch(Curve::cannotBeStated)) {
+            return List.of();
+        }
+        boolean hasMoved = hasMoved(view, date);
+        List<Draft> steps = Stream.concat(
+                        shown.keySet().stream(), view.on(lot).stream().map(LineView::id))
+                .distinct()
+                .sorted(Comparator.comparing(LineId::line))
+                .map(view::line)
+                .filter(line -> !isSettled(line, date))
+                .flatMap(line -> meant(line, timing, hasMoved).stream())
+                .map(bid -> new Draft(
+                        bid.id,
+                        date,
+                        bid.name(),
+                        bid.amount,
+                        bid.deposit,
+                        view.references().of(bid),
+                        timing.arrival().origin(),
+                        Scope.LINE,
+                        Optional.of(bid)))
+                .toList();
+        return steps.isEmpty() ? List.of(sweep(view, timing)) : steps.size() > MOST_STEPS ? List.of() : steps;
+    }
+
+    /** Whether the change is known to have met another bid, and nothing has put that right. */
+    boolean isAstray(View view, Revision date) {
+        return !isSwept(view, date) && hasMoved(view, date);
+    }
+
+    private boolean isSwept(View view, Revision date) {
+        return view.sweeps(lot).stream().anyMatch(sweep -> sweep.isProven() && isFrom(date, sweep));
+    }
+
+    /** Whether a book that the request did not see has turned up beneath it, and may have the bid elsewhere. No amount bears on that. */
+    private boolean hasMoved(View view, Revision date) {
+        return changed.stream()
+                .anyMatch(bid -> view.line(bid.id)
+                        .above(bid)
+                        .filter(word -> !isFrom(date, word) && word.isInSet())
+                        .findFirst()
+                        .filter(word -> !shown.containsValue(word) && shown.containsKey(bid.id))
+                        .filter(word -> word.isWithdrawal() || !bid.isNamed() || word.mark != bid.mark)
+                        .isPresent());
+    }
+
+    /** Unless the lines have moved, what another machine has said of this one meanwhile holds. */
+    private Optional<Word> meant(LineView line, Timing timing, boolean hasMoved) {
+        Optional<Word> last = line.possibleTops()
+                .filter(word -> word.precedence.revision() <= timing.revision().value())
+                .findFirst();
+        boolean holds = !hasMoved
+                || last.filter(word -> timing.orderOf(word) != Timing.Order.EARLIER)
+                        .isPresent();
+        return (holds ? last : Optional.ofNullable(shown.get(line.id()))).filter(word -> !word.isWithdrawal());
+    }
+
+    /** A sweep withdraws its own line too, so it takes one that has no bid to keep. */
+    private Draft sweep(View view, Timing timing) {
+        LineId free = LongStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> new LineId(lot, Line.numbered(number)))
+                .filter(id -> view.line(id).possibleBids().noneMatch(bid -> isFrom(timing.revision(), bid)))
+                .findFirst()
+                .orElseThrow();
+        return new Draft(
+                free,
+                timing.revision(),
+                Entries.NO_MARK,
+                Optional.empty(),
+                Money.ZERO,
+                "",
+                timing.arrival().origin(),
+                Scope.SWEEP,
+                Optional.empty());
+    }
+
+    private static boolean mayCount(View view, Word book) {
+        return view.pendingBooks().anyMatch(book::equals);
+    }
+
+    /** A sweep would end a bid that waits since a postponement, or whose amount the folder cannot read. */
+    private static boolean cannotBeStated(LineView line) {
+        return !line.liveBid().equals(line.possibleBid())
+                || line.possibleBids().anyMatch(bid -> bid.amount.isEmpty() || bid.precedence.revision() == 0);
+    }
+
+    private static boolean isSettled(LineView line, Revision date) {
+        return line.firm().filter(firm -> isFrom(date, firm)).isPresent();
+    }
+
+    private static boolean isFrom(Revision date, Word word) {
+        return !new Precedence(date.value(), false, word.slot).date().overrides(word.precedence.date());
+    }
+}
