@@ -190,6 +190,31 @@ test("nor does it withdraw that step before the page has heard of the book, thou
   await market.gavel("exchange", "cancel", "unheard", "--reason", "Done");
 });
 
+test("nor does it change another step if an earlier book lands only afterwards", async () => {
+  const auction = await list("landing", "+97m");
+  await market.bid("hydro", auction, "set", book("first,30,10,", "first,20,20,", "first,10,30,"));
+  const desk = await market.openAt(auction, address);
+  const sealer = market.sealer(auction, "hydro", await market.client.clock());
+  const step = (price: bigint, megawatts: number) => ({ lot: 0, amountCents: price, megawatts, depositCents: 0n });
+
+  const shorter = sealer.book([step(2000n, 20), step(1000n, 30)]);
+  await press(desk, "Change the bid of 20.00 on first");
+  await press(desk, "Withdraw");
+  await see(desk, /^The withdrawal of 20 MW at 20.00.*verified receipt/);
+  assert.equal((await market.client.placeSet(shorter)).type, "acknowledged");
+  assert.deepEqual(await market.standing("hydro", auction), ["first 10.00", "first 30.00"]);
+
+  await market.client.lines(sealer);
+  const longer = sealer.book([step(4000n, 5), step(3000n, 10), step(2000n, 20), step(1000n, 30)]);
+  await press(desk, "Change the bid of 30.00 on first");
+  await desk.getByLabel("New price").fill("25");
+  await press(desk, "Replace");
+  await see(desk, /^The replacement for 10 MW at 25.00.*verified receipt/);
+  assert.equal((await market.client.placeSet(longer)).type, "acknowledged");
+  assert.deepEqual(await market.standing("hydro", auction), ["first 10.00", "first 25.00"]);
+  await market.gavel("exchange", "cancel", "landing", "--reason", "Done");
+});
+
 test("the preview of a book says which unnamed steps would rank anew", async () => {
   const auction = await list("ranked", "+97m");
   await market.bid("hydro", auction, "set", book("first,30,10,", "first,20,20,", "second,5,5,"));

@@ -16,6 +16,30 @@ class BorderBooksTest {
     }
 
     @Test
+    void itEndsAnEarlierBidThatIsOnItsWay() {
+        Transcript.check("""
+                other held> place DE 50x90 peak
+                other held> place north 40
+                main> set_border DE 30x70 base
+                exits 0
+                arrive
+                stands north 40, DE 30x70
+                """);
+    }
+
+    @Test
+    void butOnlyOnceItHasItsCommit() {
+        Transcript.check("""
+                other held> place DE 50x90 peak
+                main held_commit> set_border DE 30x70 base
+                other> resend
+                stands DE 50x90
+                arrive
+                stands DE 30x70
+                """);
+    }
+
+    @Test
     void oneThatLacksItsCommitTroublesNoOtherBorder() {
         Transcript.check("""
                 main> place north 30

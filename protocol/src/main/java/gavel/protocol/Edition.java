@@ -13,7 +13,7 @@ public enum Edition {
     V5,
     /** Every entry has a line and a date, and none has a condition. A mark is only a label. */
     V6,
-    /** Only the rules for the exchange's orders differ. */
+    /** A set's member can sweep its lot, and the rules for the exchange's orders differ. */
     V7;
 
     public static final Edition NEWEST = V7;

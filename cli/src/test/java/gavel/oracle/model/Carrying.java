@@ -103,7 +103,7 @@ record Carrying(Reading reading) {
             // It "stops if a book from its folder was unconfirmed at the cancellation".
             // One for a border stops it "only for a waiting bid that it was to change".
             return Stream.of(
-                    word.place().isSeveral() && !reading.firm().waiting().containsKey(place)
+                    word.place().isBorder() && !reading.firm().waiting().containsKey(place)
                             ? Send.NOTHING
                             : Stop.MISFIT);
         }

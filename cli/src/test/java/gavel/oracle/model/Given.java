@@ -92,10 +92,7 @@ record Given(int step, Step.Command command, Played played, boolean mayHaveHeard
         List<Place> lines = Place.of(rows());
         Map<Place, Bid> bids = new HashMap<>();
         IntStream.range(0, lines.size()).forEach(i -> bids.put(lines.get(i), Bid.of(rows().get(i))));
-        return seals(
-                terms,
-                verb() == Step.Verb.SET_BORDER ? Place.several(command.border(), lines.stream()) : Place.BOOK,
-                bids);
+        return seals(terms, verb() == Step.Verb.SET_BORDER ? Place.border(command.border()) : Place.BOOK, bids);
     }
 
     Instruction seals(Terms terms, Place place, Map<Place, Bid> bids) {

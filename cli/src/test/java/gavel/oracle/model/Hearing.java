@@ -178,7 +178,7 @@ final class Hearing {
     /** Whether a book that seems as if it may yet count would change a bid on one of the command's lots. */
     private boolean meetsABook() {
         return end.uncommittedBooks()
-                .flatMap(book -> book.place().isSeveral()
+                .flatMap(book -> book.place().isBorder()
                         ? Stream.of(book.place())
                         : Stream.concat(book.bids().keySet().stream(), end.firm().standing().keySet().stream()))
                 .anyMatch(line -> given.rows().isEmpty() || isOnItsLots(line));
@@ -310,15 +310,13 @@ final class Hearing {
     private boolean isLive(Instruction it) {
         return end.terms().takes(it)
                 && !end.world().hasArrived(it)
-                && it.place()
-                        .parts()
-                        .anyMatch(part -> end.world()
-                                .such((_, at) -> at.arrived() || at.folders().contains(given.machine()))
-                                .filter(later -> !later.equals(it)
-                                        && !it.isLaterThan(later)
-                                        && end.terms().takes(later))
-                                .filter(later -> !later.isBook() || end.world().hasArrived(later))
-                                .noneMatch(later -> later.place().covers(part)));
+                && end.world()
+                        .such((_, at) -> at.arrived() || at.folders().contains(given.machine()))
+                        .filter(later -> !later.equals(it)
+                                && !it.isLaterThan(later)
+                                && end.terms().takes(later))
+                        .filter(later -> !later.isBook() || end.world().hasArrived(later))
+                        .noneMatch(later -> later.place().covers(it.place()));
     }
 
     private boolean isOverridden(Instruction it) {

@@ -55,7 +55,7 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     }
 
     boolean isBook() {
-        return place.equals(Place.BOOK) || place.isSeveral();
+        return place.equals(Place.BOOK) || place.isBorder();
     }
 
     boolean isLaterThan(Instruction other) {

@@ -6,11 +6,9 @@ import gavel.oracle.history.Step;
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
 import gavel.oracle.model.Course.Warning;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** docs/trader.md as a model: every {@link Course} that it leaves a command. It knows nothing of entries, marks or clocks. */
@@ -131,8 +129,7 @@ record Manual(Reading reading) {
                 reading.withOrWithoutReceipts()
                         .flatMap(it -> Stream.of(it, it.withoutBooks(_ -> true)))
                         .flatMap(Changing::courses);
-            case SET -> Stream.of(book());
-            case SET_BORDER -> book() instanceof Send ? borderBooks() : Stream.of(book());
+            case SET, SET_BORDER -> Stream.of(book());
             default -> new Carrying(reading).courses();
         };
         return courses.flatMap(course -> course instanceof Send send ? order(send) : Stream.of(course));
@@ -182,41 +179,6 @@ record Manual(Reading reading) {
         return book.bids().entrySet().stream().anyMatch(row -> reading.stops(row.getKey(), row.getValue()))
                 ? Stop.MISFIT
                 : Send.of(book);
-    }
-
-    /**
-     * It "withdraws the bids there that it reads and the file lacks", and the rows of books that may yet count. A read may or may not
-     * show each such book.
-     */
-    private Stream<Course> borderBooks() {
-        Instruction rows = given().book(terms());
-        Place lot = Place.lot(given().command().border());
-        List<Set<Place>> unseen = new ArrayList<>(List.of(Set.of()));
-        reading.uncommittedBooks()
-                .forEach(book -> List.copyOf(unseen)
-                        .forEach(lines -> unseen.add(Stream.of(
-                                        lines.stream(),
-                                        book.bids().keySet().stream(),
-                                        book.place()
-                                                .parts()
-                                                .filter(_ -> book.place().isSeveral()))
-                                .flatMap(places -> places)
-                                .collect(Collectors.toSet()))));
-        return reading.withOrWithoutReceipts()
-                .flatMap(read -> unseen.stream().distinct().map(staged -> {
-                    List<Place> lines = Stream.of(
-                                    rows.bids().keySet(),
-                                    staged,
-                                    read.mayWin(View::standingOrWaiting).keySet())
-                            .flatMap(Set::stream)
-                            .filter(lot::covers)
-                            .toList();
-                    Send asked = Send.finding(lot, rows.bids());
-                    return lines.isEmpty()
-                            ? asked
-                            : asked.and(Send.of(
-                                    given().seals(terms(), Place.several(lot.lot(), lines.stream()), rows.bids())));
-                }));
     }
 
     /** The desk "resends it unchanged". Nothing resends a book. */

@@ -3,10 +3,8 @@ package gavel.oracle.model;
 import gavel.oracle.history.Row;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** One line, several or all lines of a lot, or the whole book. What it does not name is empty. */
+/** One line or all lines of a lot, or the whole book. What it does not name is empty. */
 record Place(String lot, String line) {
     static final Place BOOK = new Place("", "");
 
@@ -17,25 +15,13 @@ record Place(String lot, String line) {
         return new Place(lot, "");
     }
 
-    private static final String SEVERAL = "|";
-
-    /** The lines that a book for one border sets or withdraws. */
-    static Place several(String lot, Stream<Place> lines) {
-        return new Place(
-                lot, lines.map(Place::line).distinct().sorted().collect(Collectors.joining(SEVERAL, SEVERAL, SEVERAL)));
+    /** The lot of a book for one border. */
+    static Place border(String lot) {
+        return new Place(lot, "all");
     }
 
-    boolean isSeveral() {
-        return line.startsWith(SEVERAL);
-    }
-
-    /** Each of several, or else itself. */
-    Stream<Place> parts() {
-        return isSeveral()
-                ? Stream.of(line.split("\\" + SEVERAL))
-                        .filter(it -> !it.isEmpty())
-                        .map(it -> new Place(lot, it))
-                : Stream.of(this);
+    boolean isBorder() {
+        return equals(border(lot));
     }
 
     static Place numbered(String lot, int line) {
@@ -81,14 +67,10 @@ record Place(String lot, String line) {
     }
 
     boolean covers(Place other) {
-        return equals(BOOK)
-                || (lot.equals(other.lot)
-                        && (line.isEmpty()
-                                || line.equals(other.line)
-                                || other.parts().allMatch(part -> parts().anyMatch(part::equals))));
+        return equals(BOOK) || (lot.equals(other.lot) && (line.isEmpty() || isBorder() || line.equals(other.line)));
     }
 
     boolean meets(Place other) {
-        return other.parts().anyMatch(this::covers) || parts().anyMatch(other::covers);
+        return covers(other) || other.covers(this);
     }
 }

@@ -75,8 +75,8 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
     boolean awaitsBook(String lot) {
         return pending()
                 .filter(Instruction::isBook)
-                .flatMap(book -> book.place().isSeveral()
-                        ? book.place().parts()
+                .flatMap(book -> book.place().isBorder()
+                        ? Stream.of(book.place())
                         : Stream.concat(book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
                 .anyMatch(Place.lot(lot)::covers);
     }

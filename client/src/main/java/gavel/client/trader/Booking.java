@@ -3,6 +3,8 @@ package gavel.client.trader;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.client.trader.Rows.Row;
+import gavel.protocol.Edition;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -34,6 +36,9 @@ final class Booking {
     private final Predicate<String> covered;
     private final boolean isWhole;
 
+    /** A whole book's commit sweeps all lots. Listings from before 7.0.0 take no sweep in another. */
+    private final boolean sweepsEachLot;
+
     /** By row. They are most of the work, and are made side by side. */
     private final Map<Integer, Supplier<Step>> steps = new TreeMap<>();
 
@@ -45,6 +50,7 @@ final class Booking {
         this.view = planner.view;
         this.covered = planner.setting.terms().coveredBy(book);
         this.isWhole = book instanceof Request.Book;
+        this.sweepsEachLot = !isWhole && view.auction().rules().has(Edition.V7);
         this.revision = planner.revisionAbove(LongStream.concat(
                         lines().mapToLong(LineView::highestRevision),
                         besideLines().mapToLong(word -> word.precedence.revision()))
@@ -70,7 +76,7 @@ final class Booking {
 
     void plan(List<Wish> wishes) {
         Map<String, List<Row>> byLot = Rows.of(planner, wishes);
-        Stream.concat(view.lots(), view.staged().keySet().stream())
+        (sweepsEachLot ? planner.setting.terms().listing().lots().stream().map(Listing.Lot::name) : view.lots())
                 .filter(covered)
                 .filter(this::isListed)
                 .forEach(lot -> byLot.putIfAbsent(lot, List.of()));
@@ -94,6 +100,11 @@ final class Booking {
     /** Members go in the order of their lines, since a file may be sorted by its prices. */
     private void plan(String lot, List<Row> rows) {
         Map<LineId, Row> byLine = rows.stream().collect(Collectors.toMap(Row::id, row -> row));
+        Optional<LineId> sweeping = LongStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> new LineId(lot, Line.numbered(number)))
+                .filter(id -> !byLine.containsKey(id))
+                .findFirst()
+                .filter(_ -> sweepsEachLot);
         // What the bids ask that do not stay as they are.
         Set<Offer> leaving = new HashSet<>();
         for (LineView line : view.on(lot)) {
@@ -105,20 +116,14 @@ final class Booking {
                             || !offer(row).deposit().equals(Optional.of(firm.deposit)))
                     .ifPresent(firm -> leaving.add(new Offer(firm.amount, Optional.of(firm.deposit), firm.isNamed())));
             if (row == null) {
-                line.liveBid().ifPresent(bid -> withdraw(line, bid));
+                line.liveBid().ifPresent(bid -> withdraw(line, bid, sweeping));
             }
         }
-        // With no sweep, nothing else would keep out the rows of a book that is committed later.
-        view.staged().getOrDefault(lot, Map.of()).keySet().stream()
-                .sorted()
-                .map(line -> view.line(new LineId(lot, line)))
-                .filter(line -> !isWhole
-                        && !byLine.containsKey(line.id())
-                        && line.liveBid().isEmpty())
-                .forEach(line -> stage(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, ""));
         rows.stream()
                 .sorted(Comparator.comparing(row -> row.id().line()))
                 .forEachOrdered(row -> set(row, leaving.contains(offer(row))));
+        sweeping.ifPresent(id -> planner.seal(planner.draft(
+                view.line(id), revision, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Scope.SWEEP)));
     }
 
     private Offer offer(Row row) {
@@ -153,9 +158,9 @@ final class Booking {
                                 && view.line(bid.id).firm().equals(Optional.of(bid)));
     }
 
-    /** A whole book's sweep ends any bid but a plain one, so that it needs room only for its rows. */
-    private void withdraw(LineView line, Word bid) {
-        if (!isWhole || line.mayHavePlainBid()) {
+    /** A whole book's sweep ends any bid but a plain one, so that it needs room only for its rows. Validators weigh another's members. */
+    private void withdraw(LineView line, Word bid, Optional<LineId> sweeping) {
+        if ((!isWhole || line.mayHavePlainBid()) && !sweeping.equals(Optional.of(line.id()))) {
             stage(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, "");
         }
         withdrawals.add(Step.withdrawing(line, view.references().of(bid)));

@@ -12,8 +12,7 @@ public sealed interface Request {
     record Book(List<Wish> wishes) implements Request {}
 
     /**
-     * The same for the lots of these borders, and it leaves all other bids alone. It withdraws the bids there that its read shows, and so
-     * does not stop one that is on its way.
+     * The same for the lots of these borders, and it leaves all other bids alone.
      */
     record BorderBook(Set<String> borders, List<Wish> wishes) implements Request {
         public BorderBook {

@@ -412,6 +412,9 @@ public class Book implements DepositCounter {
         if (sets.isWhole(set)) {
             walks.begin(key, new Walk(() -> sets.takeWaiting(set), member -> {
                 raise(member);
+                if (table.isSweep(member)) {
+                    sweep(member);
+                }
                 keys.add(key, Sum.CHANGES, 1);
             }));
             if (sets.sweep(set) != NONE) {

@@ -125,6 +125,7 @@ class NaiveBookTest {
         }
         List<Sealer.Value> values = IntStream.rangeClosed(1, 1 + random.nextInt(3))
                 .mapToObj(line -> value(bidder, revision, random.nextInt(2), line, random.nextInt(5) > 0))
+                .map(value -> kind == 0 && value.amount().isEmpty() ? value.with(Scope.SWEEP) : value)
                 .toList();
         Sealer.SealedSet set = kind == 0 ? SEALER.sealSet(values, random) : SEALER.sealBook(values, false, random);
         List<Entries> parts = new ArrayList<>(List.of(set.commit()));

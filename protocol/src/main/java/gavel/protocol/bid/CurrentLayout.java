@@ -126,8 +126,8 @@ final class CurrentLayout implements Layout {
             return Optional.of("is not a bid, a withdrawal or a commit");
         }
         boolean inSet = tag(bytes, at) != Entries.NO_TAG;
-        if (has(bytes, at, SWEEP) && !isCommit(bytes, at) && (inSet || !isWithdrawal(bytes, at))) {
-            return Optional.of("is a sweep, so must be a commit, or a withdrawal in no set");
+        if (has(bytes, at, SWEEP) && !isCommit(bytes, at) && !isWithdrawal(bytes, at)) {
+            return Optional.of("is a sweep, so must be a commit or a withdrawal");
         }
         if (scope(bytes, at) instanceof Scope.Conditional(long seen, boolean _)
                 && (seen < 0 || seen >= revision || has(bytes, at, SWEEP))) {

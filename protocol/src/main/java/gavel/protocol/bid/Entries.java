@@ -88,7 +88,9 @@ public record Entries(byte[] bytes) {
     /** Whether an auction with lines takes entries of these forms, if it was listed under these rules. */
     public boolean isAdmissible(Edition rules) {
         return !isOld()
-                && (!rules.has(Edition.V6) || IntStream.range(0, count()).allMatch(this::isDatedAndUnconditional));
+                && (!rules.has(Edition.V6) || IntStream.range(0, count()).allMatch(this::isDatedAndUnconditional))
+                && (rules.has(Edition.V7)
+                        || IntStream.range(0, count()).noneMatch(i -> isMember(i) && scope(i).equals(Scope.SWEEP)));
     }
 
     public int entrySize() {

@@ -94,7 +94,7 @@ public final class Register {
                 table,
                 sweeps.stream()
                         .filter(slot ->
-                                !table.isCommit(slot) || sets.firstMember(slot).isPresent())
+                                table.isCommit(slot) ? sets.firstMember(slot).isPresent() : !incomplete.get(slot))
                         .toArray());
         EarlierForms earlier = forms;
         lines.putInOrder(incomplete, slot -> earlier != null && earlier.sharesMarks(key(slot)));
