@@ -19,10 +19,9 @@ info:
     - **Without a ticket** it waits for 30 to 60 s. Status 503 then says that nothing was sent, and that nothing will be. It is dropped
       if its caller hangs up first, but a caller that has no answer cannot know whether it had been sent by then.
     - **With a ticket** it waits until the close, or until the desk stops, even if nobody asks for its answer. To give it up, call
-      `drop`, which says whether it is sure never to be sent. An auction's instructions with tickets are sent in the order in which they came.
-      At most 100 wait, with 400,000 rows in all, and a further one gets 409.
+      `drop`, which says whether it is sure never to be sent. At most 100 wait, with 400,000 rows in all, and a further one gets 409.
 
-    Either is dated from when it came, and gets 400 if the desk then finds an instruction for one of its bids that may be later.
+    Instructions take effect in the order in which they came. Each is dated from then, and gets 400 if the desk then finds an instruction for one of its bids that may be later.
 security: [{token: []}]
 paths:
   /api/proof:

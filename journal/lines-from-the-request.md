@@ -132,18 +132,17 @@ The rows of another machine's such book count as bids beside a new one. A comman
 
 In a book for one border, a row on another lot is a mistake.
 
-- It waits for a read, and withdraws the bids there that the read shows and the file lacks, and the rows there of books that may yet count. **A bid that is still on its way from another machine can stand beside it.**
-- It is an instruction for those lines alone, each of which takes an entry. Validators see which they are, and no amount bears on that.
+- It waits for a read, and is an instruction for all of its lots' lines. Each lot takes an entry, and so does each bid that it withdraws.
 - While it lacks its commit, it holds up only commands on its own lots. After a cancellation it stops `bid again`, on any machine, only for a waiting bid that it was to change.
 - A folder cannot skip such books as it skips whole ones, so it keeps and reads all their rows until a whole book is set.
 
 ### Direct instructions
 
-- Its date can be early by as long as the validators' time took to reach the machine, and by a ninth of the time since, less a second. If the receipt shows that it may be over 2 s earlier than that ninth and its own duration explain, it is unconfirmed. Give it again.
+- If the receipt shows that its date may be over 2 s earlier than its own duration explains, it is unconfirmed. Give it again.
 - A program asks nothing first if it has had a receipt or the time in the last 15 s, or in the two minutes before the close in the last 3 minutes. So in an outage its instruction can be stored and unconfirmed, and it may learn of the exchange's orders only by a refusal.
 - Under a credit limit a receipt says nothing of the funds. So the folder then follows other machines' bids, up to 12 s behind and not in the last 15 s, and the answer says as of when it knew them.
 - A row that validators turn away for a cancellation is `waiting`. It is its folder's last word for [`bid again`](../docs/trader.md#after-a-postponement), in place of the saved one.
-- It stops with 2 if the machine slept before it was sealed, or if the folder has an instruction for its line that may be later, as when two calls to the desk overlap.
+- It stops with 2 if the machine slept before it was sealed, or if the folder has an instruction for its line that may be later.
 
 ### Other machines
 
