@@ -71,13 +71,11 @@ final class Signing {
                                 proved,
                                 least -> Futures.then(
                                         dated, nowNs -> once(nowNs, new Order.AtLeast(least, instruction))))));
-        CompletableFuture<CompletableFuture<UrgentOrder.Holders>> holders = given.thenApply(UrgentOrder::holders)
-                .completeOnTimeout(
-                        CompletableFuture.completedFuture(new UrgentOrder.Holders(0, 0)),
-                        2 * PATIENCE_S + Orders.HOLDER_PATIENCE_S,
-                        TimeUnit.SECONDS);
-        UrgentOrder sent = new UrgentOrder(
-                Futures.then(given.copy(), UrgentOrder::outcome), holders.thenCompose(Function.identity()));
+        CompletableFuture<UrgentOrder.Holders> holders = given.thenApply(Optional::of)
+                .completeOnTimeout(Optional.empty(), 2 * PATIENCE_S + Orders.HOLDER_PATIENCE_S, TimeUnit.SECONDS)
+                .thenCompose(inTime -> inTime.map(UrgentOrder::holders)
+                        .orElseGet(() -> CompletableFuture.completedFuture(new UrgentOrder.Holders(0, 0))));
+        UrgentOrder sent = new UrgentOrder(Futures.then(given.copy(), UrgentOrder::outcome), holders);
         var _ = given.whenComplete((order, _) -> {
             proved.cancel(false);
             dated.cancel(false);
