@@ -2,6 +2,7 @@ package gavel.core.log;
 
 import static gavel.core.log.Market.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
@@ -21,11 +22,14 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class HeldBarsTest {
     private static final long CLOSE_NS = 1_000_000;
     private static final long HEIGHT = 3;
@@ -34,7 +38,14 @@ class HeldBarsTest {
 
     private final Market market = new Market(TestCluster.of(7, 5, 1));
     private final LogNet net = new LogNet(market.keys);
-    private final Order inTime = signed(CLOSE_NS - 1, HEIGHT, REVOKE);
+    private final boolean ranksByDate;
+    private final Order inTime;
+
+    /** @param ranksByDate whether urgent orders are signed as in an outage, or with the exact height as a draft is */
+    HeldBarsTest(boolean ranksByDate) {
+        this.ranksByDate = ranksByDate;
+        this.inTime = signed(CLOSE_NS - 1, HEIGHT, REVOKE);
+    }
 
     @BeforeEach
     void listTwoAuctionsWithOneClose() {
@@ -107,6 +118,7 @@ class HeldBarsTest {
     @ParameterizedTest
     @CsvSource({"1, false", "-1, false", "0, false", "1, true", "-1, true", "0, true"})
     void aSecondRevocationVoidsTheFirstOnesKeyWhateverTheClockSays(long laterNs, boolean heldApart) {
+        assumeTrue(ranksByDate, "the second of two drafts lapses");
         Order first = signed(CLOSE_NS - 2, HEIGHT, REVOKE);
         Order second = signed(CLOSE_NS - 2 + laterNs, HEIGHT, REVOKE_AGAIN);
         net.lose = _ -> true;
@@ -125,6 +137,7 @@ class HeldBarsTest {
 
     @Test
     void theRepeatOfTheSecondOnceAQuorumIsBackAdmitsItsKey() {
+        assumeTrue(ranksByDate, "the second of two drafts lapses");
         IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
         Order second = signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN);
         assertThat(hold(signed(CLOSE_NS - 3, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(true);
@@ -373,7 +386,9 @@ class HeldBarsTest {
                 market.cluster,
                 market.keys.exchange(),
                 issuedNs,
-                instruction.isUrgent() ? new Order.AtLeast(height, instruction) : new Order.After(height, instruction));
+                ranksByDate && instruction.isUrgent()
+                        ? new Order.AtLeast(height, instruction)
+                        : new Order.After(height, instruction));
     }
 
     private List<Boolean> cancelAndThenWithdraw(int... holders) {
