@@ -115,11 +115,11 @@ final class OrderRules {
     }
 
     /**
-     * Nothing sure says which of two revocations was given last if they have the same height and nearly the same date, or before V7 any dates.
+     * Nothing sure says which of two revocations was given last if they have the same height and nearly the same date, or any dates if they were signed before V7.
      * But holders of one vote for none with a later date. If such a one is logged first, too few held this for the exchange to have been promised anything.
      */
     private boolean crosses(Order order, String account, VerifyingKey key) {
-        return (order.ranksByDate() || !ledger.rules().has(Edition.V7))
+        return (order.ranksByDate() || !ledger.rulesAt(order.height()).has(Edition.V7))
                 && orders.isOvertakenOnlyByBars(order)
                 && !(ledger.rules().has(Edition.V5) && orders.isOvertakenByALaterDate(order))
                 && !accounts.named(account).orElseThrow().key().equals(key);
