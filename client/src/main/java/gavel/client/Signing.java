@@ -66,7 +66,7 @@ final class Signing {
         CompletableFuture<UrgentOrder> given = Futures.then(
                 exact,
                 height -> height.map(it -> Futures.map(
-                                dated, nowNs -> orders.sendUrgently(sign(nowNs, new Order.After(it, instruction)))))
+                                dated, nowNs -> orders.sendUrgently(sign(nowNs, urgentAt(it, instruction)))))
                         .orElseGet(() -> Futures.then(
                                 proved,
                                 least -> Futures.then(
@@ -106,9 +106,17 @@ final class Signing {
         });
     }
 
-    private Order sign(long nowNs, Order.After content) {
-        undecided.forget(content.instruction());
-        return Order.sign(cluster, key, nowNs, content);
+    /** A quorum tells its height before it has logged the orders that it holds, and an earlier one of these kinds would then outrank this. */
+    private static Order.Content urgentAt(long exactHeight, Instruction instruction) {
+        return instruction instanceof Instruction.Amend || instruction instanceof Instruction.Revoke
+                ? new Order.AtLeast(exactHeight, instruction)
+                : new Order.After(exactHeight, instruction);
+    }
+
+    private Order sign(long nowNs, Order.Content content) {
+        Order order = Order.sign(cluster, key, nowNs, content);
+        undecided.forget(order.instruction());
+        return order;
     }
 
     /** Orders that were signed without a quorum rank by date against all others, so every date is by the validators' clocks. */
