@@ -22,7 +22,7 @@ public final class NothingSent extends IllegalArgumentException {
         this.slips = slips;
     }
 
-    /** @param start of a sentence that goes on with "waited" */
+    /** Takes the start of a sentence that goes on with "waited". */
     public static NothingSent overtaken(String start) {
         return new NothingSent(List.of(start + OVERTAKEN), List.of());
     }
