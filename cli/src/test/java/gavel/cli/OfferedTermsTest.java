@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The exchange sells only the megawatts that it offers now, and loses no reserve in silence. */
 class OfferedTermsTest extends Market {
@@ -75,6 +76,37 @@ class OfferedTermsTest extends Market {
     }
 
     @Test
+    @ExpectedToFail(value = "revisions are remembered beside one key", withExceptions = AssertionError.class)
+    void norDoesItOnAnotherMachine() throws IOException {
+        name = "elsewhere";
+        Path copy = Files.copy(
+                cluster.folder().exchangeKeyFile(),
+                Files.createDirectory(folder.resolve("laptop")).resolve("exchange.key"));
+        if (run(LIST, offer(3, 20), name).exit() != 0) {
+            throw new IllegalStateException("it was not listed");
+        }
+
+        assertThat(run("exchange amend elsewhere %s --key %s", offer(2, 80), copy)
+                        .out())
+                .doesNotContain("80 MW");
+    }
+
+    @Test
+    @ExpectedToFail(value = "revisions are remembered in one folder", withExceptions = AssertionError.class)
+    void norDoesAnOlderBidDocumentComeBackFromAnotherMachine() throws IOException {
+        enrol("agent");
+        run(LIST + " --terms %s", offer(1, 500), name, file("terms", "border,reserve,deposit\n*,1,5000\n"));
+        run("account eic %s --exchange %s", Papers.TRADER, Papers.EXCHANGE);
+        Path other = copy();
+        if (run("bid set %s", bids(2, "1 10 9")).exit() != 0) {
+            throw new IllegalStateException("it was not set");
+        }
+
+        assertThat(run("bid set %s --account %s", bids(1, "1 400 9"), other).exit())
+                .isNotZero();
+    }
+
+    @Test
     void aPostponementNeverGuessesWhichMegawattsAreNewer() throws IOException {
         name = "tripped";
         ok(LIST, lots(100), name);
@@ -91,6 +123,13 @@ class OfferedTermsTest extends Market {
         String again = POSTPONE.replace("+2h", "+3h") + " --id " + auction().id();
         assertThat(refused(again, lots(60), name)).contains("10 MW");
         ok(again, lots(10), name);
+    }
+
+    private Path bids(int revision, String point) throws IOException {
+        return Files.writeString(
+                folder.resolve("bids.xml"),
+                Papers.bids(
+                        revision, START, END, Papers.series("peak", name, Papers.period(START, END, "PT60M", point))));
     }
 
     private Path lots(int mw) throws IOException {
