@@ -7,7 +7,8 @@ info:
     call needs that token. The desk holds the key, seals the bids and verifies what validators say. Calls carry amounts
     in the clear, so never send them through a proxy.
 
-    Each of a firm's users has an address of its own, whose token is `NAME~SECRET`. A call beyond that user's rights gets 403.
+    Each of a firm's users has an address of its own, whose token is `NAME~SECRET`. A call beyond that user's rights gets 403,
+    and one whose user is removed while it is under way gets 410.
 
     The statuses 400, 401, 403, 409, 413 and 503 mean that the bids are as they were. After any other failure that is not
     known. Status 200 alone confirms nothing: read the `conclusion`, a book's `verdict`, or a list's `caveats`.
@@ -145,7 +146,8 @@ paths:
   /api/answers/{ticket}:
     get:
       operationId: answer
-      summary: The answer to a call that gave a ticket. Collect it within ten minutes. Asking again may give 410.
+      summary: The answer to a call that gave a ticket. Anybody may collect it for ten minutes, and then gets 410.
+      description: The answers take at most an eighth of the heap. To make room, large ones that were collected go first, and then the largest.
       parameters: [{$ref: "#/components/parameters/ticket"}]
       responses:
         "200": {description: The answer., content: {application/json: {schema: {type: [object, array]}}}}
@@ -506,9 +508,9 @@ components:
         total: {type: integer}
         waiting: {description: Whether it is an instruction of which nothing is stored or sent yet., type: boolean}
     Waiting:
-      description: The `rows` are the first few of its `size`. One that is no longer `waiting` is being sent or has failed, and its ticket gives the answer for as long as it is listed.
+      description: The `rows` are the first few of its `size`. One that is no longer `waiting` is being sent or has failed, and its answer does not expire while it is listed.
       type: object
-      required: [ticket, id, auction, kind, size, rows, waiting]
+      required: [ticket, id, auction, kind, size, rows, waiting, stored]
       properties:
         ticket: {type: string}
         id: {type: string}
@@ -516,6 +518,7 @@ components:
         auction: {$ref: "#/components/schemas/Digest"}
         kind: {$ref: "#/components/schemas/Kind"}
         size: {type: integer}
+        stored: {description: Whether anything of it was stored. Otherwise one that has failed never counts., type: boolean}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         label: {type: string}
         waiting: {type: boolean}

@@ -6,4 +6,6 @@
 
 **Cause.** `User.require` reads the listing once, before `Instruction.persist` begins to try again.
 
-**Test.** `LimitedUsersTest.aBorderUsersInstructionWaitsThroughAnOutageThoughTheLotsAreUnread`, which is expected to fail.
+**Fix.** The instruction takes its place in the backlog first, and the read of the listing is tried again like any other. A bid document, which had the same gap for every user, uses the same read. A border user's instruction is logged only once its lots are judged, which is still before it is sent.
+
+**Test.** `LimitedUsersTest.aBorderUsersInstructionWaitsThroughAnOutageThoughTheLotsAreUnread`.

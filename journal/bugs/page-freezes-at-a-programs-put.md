@@ -7,4 +7,6 @@ that the bid had no receipt, and *Change* opened no dialog, until it was reloade
 
 **Cause.** `adopt` in `instructions.ts` takes any answer with no `verdict` for an outcome. A put's rows have no `step`, so `Report` throws at every drawing.
 
-**Test.** `desk-program.test.ts`, which asserts that the page still throws.
+**Fix.** Only an answer with `caveats` is an outcome. A put's is forgotten if it is confirmed, like a book's, and otherwise its reasons are shown.
+
+**Test.** `desk-program.test.ts`.

@@ -6,4 +6,6 @@
 
 **Cause.** `DeskServer.take` calls `DeskLog.begin`, which stores every row, before `User.require`.
 
-**Test.** `LimitedUsersTest.aReadersRefusedCallLeavesLittleOnTheDisk`, which is expected to fail.
+**Fix.** `DeskLog.admit` runs the check, and logs a call that it stops with at most 2,000 bytes of rows. Each refusal still adds two lines.
+
+**Test.** `LimitedUsersTest.aReadersRefusedCallLeavesLittleOnTheDisk`.

@@ -109,7 +109,7 @@ test("a dialog that is open when its auction is cancelled has nothing left to ch
   const desk = await market.openAt(auction, address);
   await change(desk, "south");
   await cancel("fog");
-  await desk.getByText("You now have no bid on south").waitFor(PROMPTLY);
+  await desk.getByText("fog was cancelled, so this bid does not count").waitFor(PROMPTLY);
   assert.ok(await button(desk, "Withdraw").isDisabled());
 });
 

@@ -47,6 +47,10 @@ test("each sets a border's book, and all see the curves and who did what", async
   await press(bert, "My book for NO>DK");
   await press(bert, "Set the book of 2 bids");
   await see(bert, "Your book of 2 bids in day has a verified receipt");
+  await bert.getByLabel("Drop a CSV").setInputFiles(book("DE-FR-1,12,80,"));
+  await bert.getByLabel("DE>FR").check();
+  assert.equal(await bert.getByLabel("NO>DK").isChecked(), false);
+  await press(bert, "Cancel");
 
   await see(anna, "anna may trade only on DE>FR");
   await upload(anna, book("NO-DK-1,1,1,"), "My book for DE>FR");
@@ -66,6 +70,10 @@ test("each sets a border's book, and all see the curves and who did what", async
   if (process.env.SCREENSHOT) {
     await anna.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
   }
+
+  await press(anna, "Change the bid of 8.50 on DE-FR-1");
+  await press(anna, "Withdraw");
+  await row(rita, "anna", "withdraw", "DE-FR-1 45 MW at 8.50 (base)", "confirmed").waitFor();
 
   await firm("remove", "anna");
   await upload(anna, book(), "My book for DE>FR");

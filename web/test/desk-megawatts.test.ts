@@ -248,6 +248,28 @@ test("a new price in an outage keeps the megawatts of the change before it", asy
   await market.gavel("exchange", "cancel", "cut", "--reason", "Done");
 });
 
+test("a price that is lowered again and again in an outage is reported as a success alone", async () => {
+  const auction = await list("twice", "+100m");
+  await market.bid("hydro", auction, "set", book("first,30,70,"));
+  const desk = await market.openAt(auction, address);
+  await button(desk, "Change the bid of 30.00 on first").waitFor();
+  await inAnOutage(async () => {
+    for (const price of ["25", "20", "12"]) {
+      await press(desk, "Change the bid of 30.00 on first");
+      await desk.getByLabel("New price").fill(price);
+      await press(desk, "Replace");
+      await unsent(desk, `to 70 MW at ${price}`).waitFor();
+    }
+  });
+  await see(desk, "The replacement for 70 MW at 12.00");
+  await desk
+    .getByText(/sending…/)
+    .first()
+    .waitFor({ state: "detached" });
+  await desk.getByText("Not re-priced").first().waitFor({ state: "detached" });
+  await market.gavel("exchange", "cancel", "twice", "--reason", "Done");
+});
+
 test("in an outage no step takes the line of one that a waiting file places", async () => {
   const auction = await list("queued", "+101m");
   await market.bid("hydro", auction, "place", "cable", "5");
@@ -357,8 +379,11 @@ test("awards have the MW that were won, the clearing price, the delivery and the
     await upload(page, book("first,9,31,top", "first,5.01,40,base", "second,3,20,", "cable,50,,"), BOOK);
     await press(page, "Set the book of 4 bids");
     await see(page, "has a verified receipt");
+    await press(page, "Change the bid of 50.00 on cable");
     return page;
   });
+  await desk.getByRole("dialog").getByText("Bidding has ended, so this bid can no longer be changed").waitFor();
+  await press(desk, "Keep it");
   await see(desk, "You won on 3 lots and were charged 117.63");
   await row(desk, "first", "DE>FR", "2027-03-02 00:00+01:00, 15 min", "50 of 71", "5.01", "62.63").waitFor();
   await row(desk, "second", "20 of 20", "1.00", "5.00").waitFor();
@@ -368,5 +393,11 @@ test("awards have the MW that were won, the clearing price, the delivery and the
   const shown = await desk.getByRole("combobox", { name: "Auction" }).inputValue();
   await market.gavel("exchange", "curtail", shown, market.file("cut.csv", ["lot,offered_mw", "first,60"]));
   await see(desk, "The exchange has curtailed 1 lot that you won on, which refunds 25.05.");
-  await row(desk, "first", "50 of 71", "62.63", "30", "25.05").waitFor();
+  await see(desk, "After that the auction costs you 92.58.");
+  await row(desk, "first", "50 of 71", "62.63", "30", "25.05", "37.58").waitFor();
+  await desk.setViewportSize({ width: 340, height: 740 });
+  const headings = desk.getByLabel("Your awards").getByRole("columnheader");
+  assert.deepEqual(await headings.allTextContents(), ["Lot", "MW left", "Net cost"]);
+  const last = await headings.last().boundingBox();
+  assert.ok(last && last.x + last.width <= 340);
 });

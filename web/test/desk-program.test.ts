@@ -2,13 +2,13 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Market } from "./market.ts";
-import { unsent } from "./pages.ts";
+import { change, row, see, unsent } from "./pages.ts";
 
 const market = new Market();
 
 after(() => market.close());
 
-test("known to fail: the page outlives the answer to a program's put that had to wait", async () => {
+test("the page outlives the answer to a program's put that had to wait", async () => {
   await market.gavel("cluster", "up", "--validators", "4");
   await market.enrol(["hydro"], "100000");
   const auction = await market.list("day", "+1h", ["north,10,2000,,", "south,10,2000,,"]);
@@ -31,10 +31,13 @@ test("known to fail: the page outlives the answer to a program's put that had to
     signal("SIGCONT");
   }
 
-  // The page takes the put's answer for that of a command, and draws nothing more. Once that is mended, this wait fails:
-  // assert instead that there is no fault, and that both bids show as sealed.
-  while (market.faults.length === 0) {
-    await page.waitForEvent("pageerror");
-  }
-  assert.match(market.faults.join("\n"), /reading 'action'/);
+  await row(page, "north", "Sealed").waitFor();
+  await row(page, "south", "Sealed").waitFor();
+  await page
+    .getByText(/Not sent yet|sending…/)
+    .first()
+    .waitFor({ state: "detached" });
+  await change(page, "south");
+  await see(page, "Your bid of 200.00 on south");
+  assert.deepEqual(market.faults, []);
 });

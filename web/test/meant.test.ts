@@ -165,6 +165,15 @@ test("an open desk shows within seconds what another machine does, in its dialog
   await see(desk, "The withdrawal of 1,210.00 on north");
 });
 
+test("a dialog sends no other deposit than it shows", async () => {
+  const { auction, desk } = await deskWith("deposit", "north,2800");
+  await change(desk, "north");
+  assert.equal(await desk.getByLabel("New deposit").getAttribute("placeholder"), "5,000.00");
+  await market.bid("hydro", auction, "set", market.file("book.csv", ["lot,amount,deposit", "north,2800,90000"]));
+  await press(desk, "2,800.00, with a deposit of 90,000.00");
+  await desk.getByPlaceholder("90,000.00").waitFor();
+});
+
 test("a dialog does not override a change that its table has yet to show", async () => {
   const { auction, desk } = await deskWith("unseen", "north,1500");
   await change(desk, "north");

@@ -200,7 +200,7 @@ test("once the close has passed, a desk that hears no validator drops what waits
 test("a page that shows another auction leads to that failure", async () => {
   const desk = pages.late;
   await choice(desk).selectOption(long);
-  await see(desk, /Not confirmed in late.*: 1 instruction/);
+  await see(desk, /Not sent in late.*: 1 instruction/);
   await press(desk, "Show it");
   await see(desk, "The auction has closed");
   assert.equal(await choice(desk).inputValue(), brief);

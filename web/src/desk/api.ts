@@ -136,6 +136,8 @@ export interface Waiting extends Pick<Form, "kind" | "rows" | "label"> {
   size: number;
   /** False once it is being sent, or has failed. */
   waiting: boolean;
+  /** Whether anything of it was stored. Otherwise one that has failed never counts. */
+  stored: boolean;
 }
 
 export interface Slip {
@@ -340,8 +342,12 @@ export const firm = () => call<Firm>("firm");
 export const waiting = () => call<Waiting[]>("waiting");
 /** Whether the instruction is sure never to be sent. One that has failed is no longer listed afterwards. */
 export const drop = async (ticket: string) => (await call<{ dropped: boolean }>(`answers/${ticket}/drop`, {})).dropped;
-/** A program's book has only a verdict. */
-export const follow = collect<Outcome | { verdict: Outcome["conclusion"]; reasons: string[] }>;
+/** A program's book has only a verdict, and its put only what the receipts show. */
+export const follow = collect<
+  | Outcome
+  | { verdict: Outcome["conclusion"]; reasons: string[] }
+  | { conclusion: Outcome["conclusion"]; rows: { why?: string }[]; alerts: string[] }
+>;
 export const readFile = (kind: Form["kind"], file: File) =>
   call<Form>(`files/${kind}?name=${encodeURIComponent(file.name)}`, file);
 

@@ -27,13 +27,23 @@ const DELIVERED: Column<Award>[] = [
   { heading: "Charge", numeric: true, cell: ({ charge }) => amount(charge) },
 ];
 
+const netCost = ({ charge, curtailed }: Award) => cents(charge) - cents(curtailed?.refund ?? "0");
+
+/** A narrow screen shows what is left, and not what it was before. */
 const CURTAILED: Column<Award>[] = [
+  ...DELIVERED.map((column) => ({ ...column, minor: column !== LOT })),
   {
     heading: "MW left",
     numeric: true,
     cell: ({ wonMw, curtailed }) => (wonMw > 0 ? number(curtailed?.leftMw ?? wonMw) : "–"),
   },
-  { heading: "Refund", numeric: true, cell: ({ curtailed }) => (curtailed ? amount(curtailed.refund) : "–") },
+  {
+    heading: "Refund",
+    numeric: true,
+    minor: true,
+    cell: ({ curtailed }) => (curtailed ? amount(curtailed.refund) : "–"),
+  },
+  { heading: "Net cost", numeric: true, cell: (award) => money(netCost(award)) },
 ];
 
 export function Awards({ awards, bids, terms }: { awards: Award[]; bids: OwnBid[]; terms: Terms }) {
@@ -58,14 +68,14 @@ export function Awards({ awards, bids, terms }: { awards: Award[]; bids: OwnBid[
       {refunds.length > 0 && (
         <Notice tone="wait">
           The exchange has curtailed {count(refunds.length, "lot")} that you won on, which refunds {money(sum(refunds))}
-          .
+          . After that the auction costs you {money(sum(awards.map(netCost)))}.
         </Notice>
       )}
       {rows.length > 0 && (
         <Table
           title={isDelivered ? "Your awards" : "Won by bids that are not listed below"}
           rows={rows}
-          columns={isDelivered ? [...DELIVERED, ...(refunds.length > 0 ? CURTAILED : [])] : [LOT, PRICE]}
+          columns={isDelivered ? (refunds.length > 0 ? CURTAILED : DELIVERED) : [LOT, PRICE]}
           search={{ label: "Search these lots", text: ({ lot }) => `${lot.name} ${lot.product?.border ?? ""}` }}
         />
       )}

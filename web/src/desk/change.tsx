@@ -31,7 +31,9 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
   useEffect(() => dialog.current?.showModal(), []);
   const name = { lot: bid.lot, line: bid.line };
   const meant = pending(bid) ?? bid;
-  const { onLot, mayBeMoving, own, tie, after } = pin(bid, shownMs, bids, sent);
+  const { onLot, mayBeMoving, deposit, own, tie: pinned, after } = pin(bid, shownMs, bids, sent);
+  const isOpen = auction.stage === "open";
+  const tie = isOpen ? pinned : undefined;
   const isBehindMany = sent.some((each) => !isAnswered(each) && (each.kind === "book" || each.rows.length < each.size));
   const ends = (row: Row) => namedBy(row, onLot).some(({ line }) => line === bid.line);
   const isLeaving = sent.some((each) => each.kind === "withdraw" && isWaiting(each) && each.rows.some(ends));
@@ -75,13 +77,20 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
             A book or file that you gave earlier goes first. If it changes this bid, a change from here may be stopped.
           </Notice>
         )}
-        {mayBeMoving && (
+        {!isOpen && (
+          <Notice tone="wait">
+            {auction.stage === "cancelled"
+              ? `${auction.name} was cancelled, so this bid does not count. If it is listed again, look for the bid there.`
+              : "Bidding has ended, so this bid can no longer be changed. The table shows what came of it."}
+          </Notice>
+        )}
+        {isOpen && mayBeMoving && (
           <Notice tone="wait">
             A book that has no receipt yet changes the steps on {bid.lot}, so this line may hold another by now. Wait
             for its receipt, or set a book.
           </Notice>
         )}
-        {!tie && !mayBeMoving && (
+        {isOpen && !tie && !mayBeMoving && (
           <Notice tone="wait">
             That has changed since you opened this.{" "}
             {onLot.length === 0 ? `You now have no bid on ${bid.lot}.` : `Choose the bid that you mean on ${bid.lot}:`}
@@ -89,6 +98,7 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
               {inCurves(onLot, (now) => now.amount).map((now) => (
                 <button key={now.slot} type="button" onClick={() => onPick(now)}>
                   {ask(now)}
+                  {now.deposit !== bid.deposit && `, with a deposit of ${amount(now.deposit)}`}
                   {now.reference && ` (${now.reference})`}
                 </button>
               ))}
@@ -112,7 +122,7 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
               <input
                 name="deposit"
                 inputMode="decimal"
-                placeholder={waits(bid) ? "Standard" : meant === bid && !own ? amount(bid.deposit) : "As before"}
+                placeholder={waits(bid) ? "Standard" : deposit ? amount(deposit) : "As before"}
               />
             </label>
           )}

@@ -40,11 +40,12 @@ function Lead({ auction, auctions, shown, onChoose, onChange }: Props & { auctio
 function Unfinished({ auction, backlog, onChoose }: Props & { auction: Auction }) {
   const own = backlog.filter((each) => each.auction === auction.id);
   const allWait = own.every(({ waiting }) => waiting);
+  const failure = own.some(({ stored }) => stored) ? "Not confirmed" : "Not sent";
   return own.length === 0 ? null : (
     <Notice tone={allWait ? "wait" : "bad"}>
       <div class="bar">
         <p>
-          {allWait ? "Not sent yet" : "Not confirmed"} in {auction.stage === "cancelled" && "the cancelled "}
+          {allWait ? "Not sent yet" : failure} in {auction.stage === "cancelled" && "the cancelled "}
           {auction.name}: {count(own.length, "instruction")}.
         </p>
         <button type="button" onClick={() => onChoose(auction.id)}>

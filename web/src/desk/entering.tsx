@@ -182,6 +182,7 @@ export function Entering({ auction, terms, open, hidden, bids, given, round, onE
     // Curves should go in whole, so even the first file of them may be meant as a book.
     if (mayChange || terms.divisible.size > 0 || !open) {
       onEdit();
+      setTicked([]);
       setFile(chosen);
     } else {
       give(readFile("place", chosen));

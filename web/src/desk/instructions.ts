@@ -46,6 +46,18 @@ const NOTICED_MS = 20_000;
 export const isAnswered = ({ answer, error }: Sent) => Boolean(answer ?? error);
 export const isWaiting = (sent: Sent) => !isAnswered(sent) && sent.progress?.waiting === true;
 
+/** Whether all that is amiss with it is that its own user's later instructions have taken its place, as they were meant to. */
+function isSuperseded({ answer, user }: Sent, later: Sent[]) {
+  const amiss = answer?.outcome.rows.filter(({ verdict }) => verdict !== "done") ?? [];
+  if (amiss.length === 0 || amiss.some(({ verdict }) => verdict !== "overridden")) {
+    return false;
+  }
+  const line = ({ step }: Outcome["rows"][number]) => `${step.line} ${step.lot}`;
+  const rows = later.flatMap((each) => (each.user === user && each.answer?.outcome.rows) || []);
+  const done = new Set(rows.filter(({ verdict }) => verdict === "done").map(line));
+  return answer?.outcome.caveats.alerts.length === 0 && amiss.every((row) => done.has(line(row)));
+}
+
 /** The rows go as the trader gave them, and the library holds them to what the preview showed. */
 export const confirmed = ({ form, plan: { steps }, overrides }: Draft): Form =>
   overrides ? form : { ...form, shown: steps.flatMap(({ latest }) => latest ?? []) };
@@ -190,12 +202,14 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
     setSent((all) => [...all.filter((each) => each.id !== id), { id, user, kind, rows, size, label, progress }]);
     try {
       const said = await follow(progress, report(id));
-      if (!("verdict" in said)) {
+      if ("caveats" in said) {
         answer(id, said);
-      } else if (said.verdict === "confirmed") {
+      } else if (("verdict" in said ? said.verdict : said.conclusion) === "confirmed") {
         forget(id);
       } else {
-        update(id, { error: new Error(`A program's book is not known to stand.\n${lines(said.reasons)}`) });
+        const reasons =
+          "verdict" in said ? said.reasons : [...said.alerts, ...said.rows.flatMap(({ why }) => why ?? [])];
+        update(id, { error: new Error(`A program's instruction is not known to stand.\n${lines(reasons)}`) });
       }
     } catch (error) {
       update(id, { error });
@@ -203,6 +217,7 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
     onChange();
   };
   useEffect(() => backlog.filter(({ id }) => !known.current.has(id)).forEach(adopt), [backlog]);
+  useEffect(() => sent.filter((each, at) => isSuperseded(each, sent.slice(at + 1))).forEach(dismiss), [sent]);
 
   const send = (form: Form) => void give(form);
   const confirm = (shown: Draft) => void give(confirmed(shown), shown);

@@ -7,6 +7,8 @@ import { ask, isNumbered } from "./words.ts";
 /** The trader's latest word, if it is a replacement that may yet count. */
 export const pending = ({ change }: OwnBid) => (change && !change.failed && !change.withdrawal ? change : undefined);
 
+const shows = (bid: OwnBid) => [ask(pending(bid) ?? bid), bid.deposit, bid.reference].join("\n");
+
 /**
  * @param bid as the page showed it. Its line may have gone to another bid since
  * @param shownMs when the page had asked for that
@@ -30,10 +32,7 @@ export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) 
   const told = repriced.filter(({ rows }) => rows.some(fits));
   const isOwn = told.some(({ answer }) => answer?.outcome.rows.some((row) => now && row.bid?.slot === now.slot));
   const change = now?.change?.failed ? undefined : now?.change;
-  const isSame =
-    now !== undefined &&
-    waits(now) === waits(bid) &&
-    (isOwn || (now.reference === bid.reference && ask(pending(now) ?? now) === ask(pending(bid) ?? bid)));
+  const isSame = now !== undefined && waits(now) === waits(bid) && (isOwn || shows(now) === shows(bid));
   // A book may be moving this step away, and another onto its line.
   const mayBeMoving =
     change?.inSet === true &&
@@ -43,6 +42,8 @@ export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) 
   return {
     onLot,
     mayBeMoving,
+    /** What a replacement keeps unless it gives another. It is not known behind a change, which may have given one. */
+    deposit: now && !pending(now) && told.length === 0 ? bid.deposit : undefined,
     /** The page's own latest row for it, which the bid does not show. */
     own: told.flatMap(({ rows }) => rows).findLast(fits),
     /** Those of the new amounts that an action may override. */

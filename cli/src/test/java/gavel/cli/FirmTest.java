@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,7 +9,10 @@ import gavel.cli.Market.Ran;
 import gavel.cli.Weather.Fault;
 import gavel.protocol.file.Json;
 import gavel.rehearsal.cluster.ClusterFolder;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,6 +26,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +173,71 @@ class FirmTest {
     }
 
     @Test
+    void aCallThatBeganBeforeItsUserWasRemovedIsToldNothing() throws IOException {
+        String anna = add("anna", "trade");
+        URI address = desk.address();
+        String body = "{\"kind\": \"book\", \"rows\": []}";
+        try (Socket line = new Socket(address.getHost(), address.getPort())) {
+            String head = "POST %s HTTP/1.1|Host: %s|Authorization: Bearer %s|Content-Length: %d|Expect: 100-continue||"
+                    .formatted(auction("plan"), address.getAuthority(), anna, body.length());
+            line.getOutputStream().write(head.replace("|", "\r\n").getBytes(UTF_8));
+            BufferedReader said = new BufferedReader(new InputStreamReader(line.getInputStream(), UTF_8));
+            assertThat(said.readLine()).contains("100 Continue");
+            var _ = firm("remove", "anna");
+            line.getOutputStream().write(body.getBytes(UTF_8));
+            assertThat(said.lines().filter(it -> it.startsWith("HTTP/")).findFirst())
+                    .contains("HTTP/1.1 401 Unauthorized");
+        }
+
+        String bert = add("bert", "trade");
+        String route = auction("send");
+        CompletableFuture<Reply> waiting = player.during(Set.of(Fault.OUTAGE), () -> {
+            var sent = CompletableFuture.supplyAsync(
+                    () -> call(bert, route, Map.of("kind", "place", "rows", List.of(row("north", 10)))),
+                    Thread::startVirtualThread);
+            awaitLogged("bert");
+            var _ = firm("remove", "bert");
+            return sent;
+        });
+        assertThat(waiting.join().status()).isEqualTo(410);
+    }
+
+    @Test
+    void theLogNamesEveryBorderAndTheBidsThatWereEndedOrPlacedAgain() {
+        List<String> borders = Stream.iterate(10, it -> it < 25, it -> it + 1)
+                .map(it -> "10YFROM-------" + it + ">10YTO---------" + it)
+                .toList();
+        String lots = borders.stream()
+                .map(border -> "\nlot" + borders.indexOf(border) + ",1,100," + border)
+                .collect(Collectors.joining("", "lot,reserve,deposit,border", ""));
+        player.postpone(lots);
+        String anna = add(
+                "anna",
+                "trade",
+                borders.stream().flatMap(it -> Stream.of("--border", it)).toArray(String[]::new));
+        var _ = call(
+                anna, auction("book"), Map.of("borders", borders, "rows", List.of(row("lot0", 7), row("lot1", 8))));
+        var _ = call(anna, auction("send"), Map.of("kind", "withdraw", "rows", List.of(Map.of("lot", "lot0"))));
+        player.postpone(lots);
+        var _ = call(owner(), auction("send"), Map.of("kind", "again", "rows", List.of()));
+
+        JsonNode log = Json.decode(JsonNode.class, firm("log", "--json").out());
+        assertThat(log.findValuesAsText("what"))
+                .satisfiesExactly(
+                        rights -> assertThat(rights).contains(borders),
+                        book -> assertThat(book).contains(borders),
+                        withdrawal -> assertThat(withdrawal).contains("lot0", "7.00"),
+                        again -> assertThat(again).contains("lot1", "8.00").doesNotContain("lot0"));
+        assertThat(firm("log", log.get(3).path("id").asText()).out()).contains("lot1", "8.00");
+    }
+
+    private void awaitLogged(String user) {
+        while (firm("log", "--json", "--user", user).out().length() < 10) {
+            Thread.yield();
+        }
+    }
+
+    @Test
     void aBidDocumentIsSetAcknowledgedAndNotFollowedByAnEarlierRevision() {
         player.postpone("lot,reserve,deposit,quantity,delivery_start,border\n" + Papers.BORDER.replace('>', '_')
                 + "_20990301T2300Z_60,1,500,100,2099-03-01T23:00Z," + Papers.BORDER);
@@ -191,7 +262,7 @@ class FirmTest {
                 .contains("<code>A01</code>");
         Reply stale = call(owner(), auction("send"), document(1, "10 9.00"));
         assertThat(stale.status()).isEqualTo(400);
-        assertThat(stale.body().path("acknowledgement").asText()).contains("<code>A02</code>", "has sent revision 2");
+        assertThat(stale.body().path("acknowledgement").asText()).contains("<code>A02</code>", "has been given revision 2");
         assertThat(call(owner(), auction("bids"), "").body().findValuesAsText("amount"))
                 .containsExactly("7.50");
     }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The desk's users who have only some of its rights. */
 class LimitedUsersTest extends Market {
@@ -22,9 +21,6 @@ class LimitedUsersTest extends Market {
     private static final int UNDER_WAY = 202;
 
     @Test
-    @ExpectedToFail(
-            value = "the log stores the rows before the rights are checked",
-            withExceptions = AssertionError.class)
     void aReadersRefusedCallLeavesLittleOnTheDisk() throws Exception {
         open("reader");
         ok("firm add rita --right read");
@@ -40,9 +36,6 @@ class LimitedUsersTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its rights need the listing, which is read once and outside the wait",
-            withExceptions = AssertionError.class)
     void aBorderUsersInstructionWaitsThroughAnOutageThoughTheLotsAreUnread() throws Exception {
         enrol("border");
         ok("firm add anna --right trade --border A>B");

@@ -18,9 +18,14 @@ import java.util.Optional;
 /**
  * A JSON reply of the desk's API.
  *
+ * @param body bytes are taken for JSON as they are
  * @param acknowledgement that of a bid document, which becomes a field of the body
  */
 record Answer(int status, Object body, Optional<String> acknowledgement) {
+    /** A 401 would say that the call had changed nothing. */
+    private static final Answer WITHHELD =
+            problem(410, "Your user was removed meanwhile, so the desk does not say what came of this.");
+
     Answer(int status, Object body) {
         this(status, body, Optional.empty());
     }
@@ -70,10 +75,22 @@ record Answer(int status, Object body, Optional<String> acknowledgement) {
         };
     }
 
+    byte[] json() {
+        return body instanceof byte[] json
+                ? json
+                : Json.encode(acknowledgement
+                        .<Object>map(xml ->
+                                Json.mapper().<ObjectNode>valueToTree(body).put("acknowledgement", xml))
+                        .orElse(body));
+    }
+
+    /** Every reply leaves here, so none reaches a user who has been removed since its call came. */
     void send(RoutingContext http) {
-        byte[] json = Json.encode(acknowledgement
-                .<Object>map(xml -> Json.mapper().<ObjectNode>valueToTree(body).put("acknowledgement", xml))
-                .orElse(body));
+        (Gate.hasLeft(http) ? WITHHELD : this).write(http);
+    }
+
+    private void write(RoutingContext http) {
+        byte[] json = json();
         Optional<byte[]> encrypted = PageCipher.of(http).map(page -> page.encryptAnswer(json));
         http.response()
                 .setStatusCode(status)

@@ -34,6 +34,7 @@ final class Backlog {
      *
      * @param rows the first few of its {@code size}
      * @param waiting false once it is being sent, or has failed
+     * @param stored whether anything of it was. Otherwise one that has failed never counts
      */
     record Listed(
             String ticket,
@@ -44,7 +45,8 @@ final class Backlog {
             int size,
             List<Form.Row> rows,
             Optional<String> label,
-            boolean waiting) {}
+            boolean waiting,
+            boolean stored) {}
 
     /** An instruction's place in the order. It is taken before the call's body is read, since a long one takes longer. */
     final class Place {
@@ -87,7 +89,8 @@ final class Backlog {
                         form.rows().size(),
                         form.rows().stream().limit(ROWS_LISTED).toList(),
                         form.label(),
-                        true);
+                        true,
+                        false);
                 return earlier;
             }
         }
@@ -103,12 +106,13 @@ final class Backlog {
                             it.size(),
                             it.rows(),
                             it.label(),
-                            instruction.isWaiting()));
+                            instruction.isWaiting(),
+                            !instruction.slots().isEmpty()));
         }
 
         /** Whether a trader who has looked away has yet to hear of it. */
         private boolean isNews() {
-            return instruction.hasWaited() && !isDismissed && (!instruction.answer.isDone() || instruction.hasFailed());
+            return instruction.hasWaited() && !isDismissed && (!instruction.end.isDone() || instruction.hasFailed());
         }
     }
 
@@ -122,7 +126,7 @@ final class Backlog {
                 .toArray(CompletableFuture[]::new));
         Place place = new Place(ticket, auction, instruction, earlier);
         places.add(place);
-        var _ = instruction.answer.thenRunAsync(() -> hasEnded(place));
+        var _ = instruction.end.thenRunAsync(() -> hasEnded(place));
         if (hasStopped) {
             var _ = stop();
         }
@@ -151,9 +155,8 @@ final class Backlog {
         return () -> named.stream().anyMatch(Instruction::hasFailed);
     }
 
-    /** Any number of pages may follow an instruction that is here. */
-    synchronized Optional<Answer> answer(String ticket) {
-        return find(ticket).map(place -> place.instruction.answer.getNow(null));
+    synchronized boolean isListed(String ticket) {
+        return find(ticket).filter(Place::isNews).isPresent();
     }
 
     /**
@@ -164,7 +167,7 @@ final class Backlog {
         return find(ticket).map(place -> {
             boolean isDropped =
                     place.instruction.drop("it was dropped" + (by.equals(User.OWNER) ? "" : " by " + by.name()));
-            place.isDismissed = place.instruction.answer.isDone();
+            place.isDismissed = place.instruction.end.isDone();
             forgetLater(place);
             return isDropped;
         });
@@ -197,14 +200,14 @@ final class Backlog {
     private synchronized void hasEnded(Place place) {
         forgetLater(place);
         List<Place> ended = places.stream()
-                .filter(it -> it.instruction.answer.isDone())
+                .filter(it -> it.instruction.end.isDone())
                 .sorted(Comparator.comparing(Place::isNews))
                 .toList();
         places.removeAll(ended.subList(0, Math.max(0, ended.size() - MOST_INSTRUCTIONS)));
     }
 
     private void forgetLater(Place place) {
-        if (place.instruction.answer.isDone() && !place.isNews()) {
+        if (place.instruction.end.isDone() && !place.isNews()) {
             String ticket = place.ticket;
             CompletableFuture.delayedExecutor(REMEMBERED.toMillis(), TimeUnit.MILLISECONDS)
                     .execute(() -> forget(ticket));

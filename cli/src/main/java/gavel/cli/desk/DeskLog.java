@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import gavel.client.clock.Times;
 import gavel.client.trader.Outcome;
+import gavel.client.trader.Plan;
 import gavel.client.trader.Saved;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Json;
@@ -22,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +40,11 @@ final class DeskLog {
     private static final int MOST_CHARS = 300;
     private static final int ROWS_DESCRIBED = 3;
 
+    /** The actions whose rows only point to bids. */
+    private static final Set<String> BY_NAME = Set.of("withdraw", "replace", "again");
+
+    private static final String ACTED = "-acted";
+
     /**
      * @param what in a few words, with no control character
      * @param result empty while it is under way, or if the desk stopped first
@@ -50,8 +58,18 @@ final class DeskLog {
             String what,
             Optional<String> result) {}
 
-    /** It has either an entry, or the result of the one with this id. */
-    private record Line(String id, Optional<Entry> entry, Optional<List<Form.Row>> rows, Optional<String> result) {}
+    /**
+     * It has either an entry, or the result of the one with this id.
+     *
+     * @param rows empty if they have a file, or were not kept
+     * @param what with a result, the bids that it turned out to be for. Its rows then replace the entry's
+     */
+    private record Line(
+            String id,
+            Optional<Entry> entry,
+            Optional<List<Form.Row>> rows,
+            Optional<String> result,
+            Optional<String> what) {}
 
     private record Rows(List<Form.Row> rows) {}
 
@@ -68,36 +86,69 @@ final class DeskLog {
         this.longRows = file.resolveSibling("rows");
     }
 
-    /** Returns the entry's id, if a log is kept. */
-    Optional<String> begin(User user, Digest auction, Deed deed) {
-        if (!users.areSetUp()) {
-            return Optional.empty();
+    /**
+     * Logs an instruction once the check has ended, and later its answer. One that the check stops takes little room, whatever it
+     * asks, since a user needs no right to give it.
+     */
+    <T> T admit(User user, Digest auction, Deed deed, Tickets.Job job, Supplier<T> check) {
+        boolean isAdmitted = false;
+        try {
+            T checked = check.get();
+            isAdmitted = true;
+            return checked;
+        } finally {
+            if (users.areSetUp()) {
+                String id = begin(user, auction, deed, isAdmitted);
+                String action = deed.action();
+                job.whenAnswered(answer -> end(id, action, answer));
+            }
         }
+    }
+
+    private String begin(User user, Digest auction, Deed deed, boolean isAdmitted) {
         String id = newId();
-        byte[] rows = Json.encode(new Rows(deed.rows()));
-        if (rows.length > MOST_INLINE_BYTES) {
-            DurableFiles.createSecret(longRows.resolve(id + ".json"), rows);
-        }
+        String what = (deed.borders().isEmpty() ? "" : "on " + String.join(", ", deed.borders()) + ": ")
+                + describe(deed.rows());
         Entry entry = new Entry(
                 Times.nowNs(),
                 id,
                 user.name(),
                 Optional.of(auction),
                 deed.action(),
-                brief(describe(deed)),
+                isAdmitted ? shown(what) : brief(what),
                 Optional.empty());
+        Optional<List<Form.Row>> rows = inline(deed.rows(), isAdmitted ? Optional.of(id) : Optional.empty());
+        append(new Line(id, Optional.of(entry), rows, Optional.empty(), Optional.empty()), true);
+        return id;
+    }
+
+    /** The rows of a withdrawal need name no amount, and those of {@code again} name only what it leaves out. */
+    private void end(String id, String action, Answer answer) {
+        Optional<List<Form.Row>> acted = answer.body() instanceof Outcome outcome && BY_NAME.contains(action)
+                ? Optional.of(outcome.rows().stream()
+                        .map(Outcome.Row::step)
+                        .filter(step -> step.action() != Plan.Action.LEAVE_OUT)
+                        .map(Form.Row::of)
+                        .toList())
+                : Optional.empty();
         append(
                 new Line(
                         id,
-                        Optional.of(entry),
-                        Optional.of(deed.rows()).filter(_ -> rows.length <= MOST_INLINE_BYTES),
-                        Optional.empty()),
-                true);
-        return Optional.of(id);
+                        Optional.empty(),
+                        acted.flatMap(rows -> inline(rows, Optional.of(id + ACTED))),
+                        Optional.of(brief(describe(answer))),
+                        acted.map(DeskLog::describe)),
+                false);
     }
 
-    void end(String id, Answer answer) {
-        append(new Line(id, Optional.empty(), Optional.empty(), Optional.of(brief(describe(answer)))), false);
+    /** Returns the rows if a line has room for them. Otherwise they go in the file with this name, if there is one. */
+    private Optional<List<Form.Row>> inline(List<Form.Row> rows, Optional<String> name) {
+        byte[] json = Json.encode(new Rows(rows));
+        if (json.length <= MOST_INLINE_BYTES) {
+            return Optional.of(rows);
+        }
+        name.ifPresent(it -> DurableFiles.createSecret(longRows.resolve(it + ".json"), json));
+        return Optional.empty();
     }
 
     /** Of something that is done already. */
@@ -105,8 +156,8 @@ final class DeskLog {
         if (users.areSetUp()) {
             String id = newId();
             Entry entry = new Entry(
-                    Times.nowNs(), id, user.name(), Optional.empty(), action, brief(what), Optional.of("done"));
-            append(new Line(id, Optional.of(entry), Optional.of(List.of()), Optional.empty()), true);
+                    Times.nowNs(), id, user.name(), Optional.empty(), action, shown(what), Optional.of("done"));
+            append(new Line(id, Optional.of(entry), Optional.of(List.of()), Optional.empty(), Optional.empty()), true);
         }
     }
 
@@ -129,25 +180,30 @@ final class DeskLog {
                                                 it.user(),
                                                 it.auction(),
                                                 it.action(),
-                                                it.what(),
+                                                line.what().orElse(it.what()),
                                                 line.result()))));
             }
         }
         return new Read(List.copyOf(entries.values()), damaged);
     }
 
-    /** As the instruction with this id gave them. */
+    /** As the instruction with this id gave them, or the bids that they were found to name. */
     List<Form.Row> rows(String id) throws IOException {
         try (Stream<String> texts = lines(Long.MAX_VALUE)) {
             Line found = texts.filter(text -> text.contains(id))
                     .flatMap(text -> parse(text).stream())
-                    .filter(line -> line.id().equals(id) && line.entry().isPresent())
-                    .findFirst()
+                    .filter(line -> line.id().equals(id)
+                            && (line.entry().isPresent() || line.what().isPresent()))
+                    .reduce((_, later) -> later)
                     .orElseThrow(() -> new IllegalArgumentException("the log has no entry with that id"));
+            Path own = longRows.resolve(id + (found.entry().isPresent() ? "" : ACTED) + ".json");
+            if (found.rows().isEmpty() && Files.notExists(own)) {
+                throw new IllegalArgumentException(
+                        "the log lacks its rows. It keeps none of a large call that it refuses");
+            }
             return found.rows().isPresent()
                     ? found.rows().get()
-                    : Json.decode(Rows.class, Files.readAllBytes(longRows.resolve(id + ".json")))
-                            .rows();
+                    : Json.decode(Rows.class, Files.readAllBytes(own)).rows();
         }
     }
 
@@ -210,8 +266,8 @@ final class DeskLog {
         return UUID.randomUUID().toString().replace("-", "").substring(16);
     }
 
-    private static String describe(Deed deed) {
-        String rows = deed.rows().stream()
+    private static String describe(List<Form.Row> all) {
+        String rows = all.stream()
                 .limit(ROWS_DESCRIBED)
                 .map(row -> row.lot()
                         + row.line().map(line -> " line " + line).orElse("")
@@ -222,10 +278,8 @@ final class DeskLog {
                                 .map(it -> " (" + it + ")")
                                 .orElse(""))
                 .collect(Collectors.joining("; "));
-        int more = deed.rows().size() - ROWS_DESCRIBED;
-        return (deed.borders().isEmpty() ? "" : "on " + String.join(", ", deed.borders()) + ": ")
-                + (rows.isEmpty() ? "no rows" : rows)
-                + (more > 0 ? "; and " + more + " more" : "");
+        int more = all.size() - ROWS_DESCRIBED;
+        return brief(rows.isEmpty() ? "no rows" : rows) + (more > 0 ? "; and " + more + " more" : "");
     }
 
     private static String describe(Answer answer) {

@@ -6,6 +6,7 @@ import gavel.client.Futures;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Caller;
 import gavel.client.trader.Consent;
+import gavel.client.trader.NotSent;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Request;
 import gavel.client.trader.Statement;
@@ -75,8 +76,8 @@ final class DeskServer implements AutoCloseable {
     private final Gate gate;
     private final DeskLog log;
     private volatile String page = "";
-    private final Tickets tickets = new Tickets();
     private final Backlog backlog = new Backlog();
+    private final Tickets tickets = new Tickets(Runtime.getRuntime().maxMemory() / 8, backlog::isListed);
     private final Executor threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final LoopbackServer server = new LoopbackServer();
@@ -122,7 +123,7 @@ final class DeskServer implements AutoCloseable {
         router.route().handler(gate::recognise);
         // Its status stands for the earlier call's, so a 401 here would say that an earlier desk had changed nothing.
         router.get("/api/answers/:ticket").handler(http -> {
-            (Gate.badge(http).isPresent() ? collect(ticket(http)) : Tickets.GONE).send(http);
+            (Gate.badge(http).isPresent() ? tickets.collect(ticket(http)) : Tickets.GONE).send(http);
         });
         router.route().handler(gate::requireToken);
         // Given a form's type, the next handler would decode the body, and log what it cannot.
@@ -131,6 +132,7 @@ final class DeskServer implements AutoCloseable {
             http.next();
         });
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
+        router.post().handler(gate::recogniseAgain);
 
         router.post("/api/answers/:ticket/drop")
                 .handler(http -> drop(Gate.user(http), ticket(http)).send(http));
@@ -218,16 +220,30 @@ final class DeskServer implements AutoCloseable {
             }
             Gate.Badge badge = Gate.badge(http).orElseThrow();
             instruction.isBy(Gate.user(http).name(), () -> gate.isCurrent(badge));
-            job.waitsWhile(instruction::isWaiting);
+            job.isFor(instruction);
             Optional<Backlog.Place> place =
                     takesTicket(http) ? Optional.of(backlog.add(job.ticket, auction, instruction)) : Optional.empty();
+            Duration patience = place.isPresent() ? ChronoUnit.FOREVER.getDuration() : Futures.PATIENCE;
             start(http, job, () -> {
                         Body body = read.apply(http);
-                        Supplier<Listing> listing = () -> desk.get().listing(auction);
-                        log.begin(Gate.user(http), auction, body.deed())
-                                .ifPresent(id -> job.whenAnswered(answer -> log.end(id, answer)));
-                        Gate.user(http).require(body.deed(), listing);
-                        Supplier<Object> sending = () -> carryOut(desk, auction, body, instruction, place, job);
+                        User user = Gate.user(http);
+                        Supplier<Listing> listing = () -> instruction.persist(
+                                CompletableFuture.allOf(),
+                                patience,
+                                () -> NotSent.unlessRead(() -> desk.get().listing(auction)));
+                        CompletableFuture<?> earlier = log.admit(user, auction, body.deed(), job, () -> {
+                            user.require(body.deed());
+                            CompletableFuture<?> before = queue(desk.get(), auction, body, instruction, place);
+                            user.require(body.deed(), listing);
+                            return before;
+                        });
+                        Supplier<Object> sending = () -> {
+                            Request request = body.request().get();
+                            return instruction.persist(
+                                    earlier,
+                                    patience,
+                                    () -> body.attempt().make(desk.get().bids(auction), request, job, instruction));
+                        };
                         return body.form()
                                 .document()
                                 .<Object>map(
@@ -243,21 +259,15 @@ final class DeskServer implements AutoCloseable {
         });
     }
 
-    private static Object carryOut(
-            Supplier<Desk> desk,
-            Digest auction,
-            Body body,
-            Instruction instruction,
-            Optional<Backlog.Place> place,
-            Progress progress) {
-        Request request = body.request().get();
-        Supplier<Object> attempt = () -> body.attempt().make(desk.get().bids(auction), request, progress, instruction);
+    /** Returns what completes when it is the instruction's turn. */
+    private static CompletableFuture<?> queue(
+            Desk desk, Digest auction, Body body, Instruction instruction, Optional<Backlog.Place> place) {
         if (place.isEmpty()) {
-            return instruction.persist(CompletableFuture.allOf(), Futures.PATIENCE, attempt);
+            return CompletableFuture.allOf();
         }
         CompletableFuture<?> earlier = place.get().fill(body.form());
-        desk.get().left(auction).ifPresent(left -> instruction.dropAfter(left, "the auction has closed"));
-        return instruction.persist(earlier, ChronoUnit.FOREVER.getDuration(), attempt);
+        desk.left(auction).ifPresent(left -> instruction.dropAfter(left, "the auction has closed"));
+        return earlier;
     }
 
     /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
@@ -287,11 +297,6 @@ final class DeskServer implements AutoCloseable {
         return backlog.drop(ticket, user)
                 .map(dropped -> new Answer(200, Map.of("dropped", dropped)))
                 .orElse(Tickets.GONE);
-    }
-
-    private Answer collect(String ticket) {
-        Answer answer = tickets.collect(ticket);
-        return answer.equals(Tickets.GONE) ? backlog.answer(ticket).orElse(answer) : answer;
     }
 
     private static boolean takesTicket(RoutingContext http) {

@@ -3,6 +3,8 @@ package gavel.cli.desk;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Plan;
 import gavel.client.trader.Put;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
@@ -100,6 +102,18 @@ record Form(
         private static Row of(Repricing change) {
             return of(
                     change.bid(), Optional.of(change.amount()), change.quantity(), change.deposit(), change.delivery());
+        }
+
+        /** A withdrawal's has the amounts of the bid that it ends. A reference says more than the line that follows from it. */
+        static Row of(Plan.Step step) {
+            Optional<OwnBid> ended = step.from().filter(_ -> step.action() == Plan.Action.WITHDRAW);
+            String reference = ended.map(OwnBid::reference).orElse(step.reference());
+            return of(
+                    new BidName("", step.lot(), reference, reference.isEmpty() ? step.line() : "", Optional.empty()),
+                    ended.flatMap(OwnBid::amount).or(step::amount),
+                    ended.flatMap(OwnBid::quantity).or(step::quantity),
+                    Optional.of(ended.map(OwnBid::deposit).orElse(step.deposit())),
+                    Map.of());
         }
 
         private static Row of(BidName name) {

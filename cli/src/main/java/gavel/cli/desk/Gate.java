@@ -68,12 +68,15 @@ final class Gate {
         new Answer(200, Map.of("proof", mac(token, http.request().getParam("challenge", "")))).send(http);
     }
 
+    /** A call's user as the gate last saw it, and what finds it anew. */
+    private record Visit(Badge badge, Gate gate) {}
+
     void recognise(RoutingContext http) {
         shown(http, Stream.concat(Stream.of(owner), known.stream()))
                 .flatMap(this::renewed)
                 .or(() -> shown(http, badges().stream()))
                 .ifPresent(badge -> {
-                    http.put(Badge.class.getName(), badge);
+                    http.put(Visit.class.getName(), new Visit(badge, this));
                     if (shows(http, badge.page().pass)) {
                         badge.page().useFor(http);
                     }
@@ -81,8 +84,25 @@ final class Gate {
         http.next();
     }
 
+    /** For a call whose body has come, which may be long after its head. */
+    void recogniseAgain(RoutingContext http) {
+        Optional<Badge> now = badge(http).flatMap(this::renewed);
+        http.remove(Visit.class.getName());
+        now.ifPresent(badge -> http.put(Visit.class.getName(), new Visit(badge, this)));
+        requireToken(http);
+    }
+
     static Optional<Badge> badge(RoutingContext http) {
-        return Optional.ofNullable(http.get(Badge.class.getName()));
+        return visit(http).map(Visit::badge);
+    }
+
+    /** Whether the call's user has been removed since it was let in. */
+    static boolean hasLeft(RoutingContext http) {
+        return visit(http).filter(it -> it.gate().renewed(it.badge()).isEmpty()).isPresent();
+    }
+
+    private static Optional<Visit> visit(RoutingContext http) {
+        return Optional.ofNullable(http.get(Visit.class.getName()));
     }
 
     /** Of a call that has passed {@link #requireToken}. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -33,11 +34,13 @@ final class Instruction implements Caller {
         STOPPED
     }
 
-    final CompletableFuture<Answer> answer;
+    /** Completes with whether it succeeded. */
+    final CompletableFuture<Boolean> end;
 
     private final Arrival arrival;
     private final Moment came;
-    private final BooleanSupplier callerIsThere;
+    private volatile BooleanSupplier callerIsThere;
+    private volatile Consumer<Answer> answering;
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private State state = State.WAITING;
     private boolean wasSlow;
@@ -53,8 +56,12 @@ final class Instruction implements Caller {
         this.arrival = arrival;
         this.came = arrival.given();
         this.callerIsThere = callerIsThere;
-        this.answer = answer;
-        var _ = answer.thenRun(() -> {
+        this.answering = answer::complete;
+        this.end = answer.thenApply(Answer::isSuccess);
+        var _ = end.thenRun(() -> {
+            // It may be remembered for long, and neither the call nor its answer need be small.
+            this.callerIsThere = () -> false;
+            answering = _ -> {};
             var _ = leave(State.STOPPED);
             arrival.close();
             turn.complete(true);
@@ -113,7 +120,7 @@ final class Instruction implements Caller {
     }
 
     boolean hasFailed() {
-        return answer.isDone() && !answer.join().isSuccess();
+        return !end.getNow(true);
     }
 
     /** Whether it waits, or did, for longer than its trader can be expected to watch. */
@@ -124,7 +131,7 @@ final class Instruction implements Caller {
     /** Returns whether it has been dropped, now or before. It has not if it was being sent, or had its answer. */
     boolean drop(String why) {
         if (leave(State.DROPPED)) {
-            answer.complete(Answer.problem(409, "nothing was sent or stored: " + why));
+            answering.accept(Answer.problem(409, "nothing was sent or stored: " + why));
         }
         synchronized (this) {
             return state == State.DROPPED;
@@ -137,7 +144,7 @@ final class Instruction implements Caller {
 
     /** Waits for the earlier instructions' turns, and then tries until a quorum has been read. No try begins after the patience. */
     <T> T persist(CompletableFuture<?> earlier, Duration patience, Supplier<T> attempt) {
-        var _ = CompletableFuture.anyOf(earlier, answer).join();
+        var _ = CompletableFuture.anyOf(earlier, end).join();
         return NotSent.retrying(
                 _ -> isWaiting() && came.until(Moment.now()).compareTo(patience) <= 0 && callerIsThere.getAsBoolean(),
                 () -> {
@@ -146,7 +153,7 @@ final class Instruction implements Caller {
                         return attempt.get();
                     }
                     // Whoever dropped it gives the answer.
-                    var _ = answer.join();
+                    var _ = end.join();
                     throw new CancellationException();
                 });
     }

@@ -38,8 +38,8 @@ record User(String name, Right right, List<String> borders) {
                 : borders.isEmpty() ? "may trade" : "may trade only on " + String.join(", ", borders);
     }
 
-    /** It goes by the lots that the instruction names, and never by its amounts. */
-    void require(Deed deed, Supplier<Listing> listing) {
+    /** What can be judged without the listing. */
+    void require(Deed deed) {
         if (right == Right.READ) {
             throw forbidden("");
         } else if (borders.isEmpty()) {
@@ -51,6 +51,14 @@ record User(String name, Right right, List<String> borders) {
             if (!borders.contains(border)) {
                 throw forbidden(", and not on " + Texts.quote(border));
             }
+        }
+    }
+
+    /** It goes by the lots that the instruction names, and never by its amounts. */
+    void require(Deed deed, Supplier<Listing> listing) {
+        require(deed);
+        if (borders.isEmpty()) {
+            return;
         }
         Set<String> lots = deed.rows().stream()
                 .map(row -> Texts.lot(row.lot()))

@@ -25,14 +25,14 @@ class BacklogTest {
     private static final Digest SLOT = Digest.fromHex("03".repeat(32));
     private static final Form.Row ROW = Json.decode(Form.Row.class, "{\"lot\":\"north\"}");
 
-    private record Given(Instruction instruction, CompletableFuture<?> earlier) {
+    private record Given(Instruction instruction, CompletableFuture<?> earlier, CompletableFuture<Answer> answer) {
         void store() {
             assertThat(instruction.goesAhead()).isTrue();
             instruction.stored(List.of(SLOT));
         }
 
         void fail() {
-            instruction.answer.complete(Answer.problem(400, "a mistake"));
+            answer.complete(Answer.problem(400, "a mistake"));
         }
     }
 
@@ -72,12 +72,12 @@ class BacklogTest {
     @Test
     void anInstructionIsDroppedOrGoesAheadAndNeverBoth() {
         for (int round = 0; round < 2_000; round++) {
-            Instruction instruction = aMinuteOld();
+            Instruction instruction = aMinuteOld(new CompletableFuture<>());
             CompletableFuture<Boolean> goes = CompletableFuture.supplyAsync(instruction::goesAhead);
             boolean isDropped =
                     CompletableFuture.supplyAsync(() -> instruction.drop("no")).join();
             assertThat(goes.join()).isNotEqualTo(isDropped);
-            assertThat(instruction.answer.isDone()).isEqualTo(isDropped);
+            assertThat(instruction.end.isDone()).isEqualTo(isDropped);
         }
     }
 
@@ -88,7 +88,7 @@ class BacklogTest {
         assertThat(backlog.drop("ticket", User.OWNER)).contains(false);
         given.fail();
         assertThat(backlog.list()).extracting(Backlog.Listed::waiting).containsExactly(false);
-        assertThat(backlog.answer("ticket").map(Answer::status)).contains(400);
+        assertThat(backlog.isListed("ticket")).isTrue();
 
         assertThat(backlog.drop("ticket", User.OWNER)).contains(false);
         assertThat(backlog.list()).isEmpty();
@@ -116,10 +116,10 @@ class BacklogTest {
         Given waiting = give("waiting");
         sending.store();
         assertThat(backlog.stop()).isOne();
-        assertThat(sending.instruction.answer).isNotDone();
+        assertThat(sending.answer).isNotDone();
         for (Given dropped : List.of(waiting, give("late"))) {
             assertThat(dropped.instruction.goesAhead()).isFalse();
-            assertThat(dropped.instruction.answer.join().status()).isEqualTo(409);
+            assertThat(dropped.answer.join().status()).isEqualTo(409);
         }
     }
 
@@ -128,14 +128,15 @@ class BacklogTest {
     }
 
     private Given give(String ticket, Digest auction, Form.Kind kind, int rows) {
-        Instruction instruction = aMinuteOld();
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        Instruction instruction = aMinuteOld(answer);
         Form form = new Form(kind, Collections.nCopies(rows, ROW));
-        return new Given(instruction, backlog.add(ticket, auction, instruction).fill(form));
+        return new Given(instruction, backlog.add(ticket, auction, instruction).fill(form), answer);
     }
 
-    private Instruction aMinuteOld() {
+    private Instruction aMinuteOld(CompletableFuture<Answer> answer) {
         Arrival arrival =
                 new AccountFolder(folder, "hydro").arrive(Moment.now().minus(Duration.ofMinutes(1)), Duration.ZERO);
-        return new Instruction(arrival, () -> true, new CompletableFuture<>());
+        return new Instruction(arrival, () -> true, answer);
     }
 }

@@ -16,6 +16,11 @@ public final class NotSent extends ClusterException {
         super(false, "nothing was sent or stored: " + shortfall.getMessage());
     }
 
+    /** Asks what a request must know before it can be sent. It throws this if too few validators answer. */
+    public static <T> T unlessRead(Supplier<T> question) {
+        return Command.orNotSent(question);
+    }
+
     /** Tries until the work ends in any other way than this, or the patience is up. */
     public static <T> T retrying(Duration patience, Supplier<T> once) {
         long endNs = System.nanoTime() + patience.minus(BETWEEN_TRIES).toNanos();
