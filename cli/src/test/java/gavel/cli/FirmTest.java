@@ -10,6 +10,7 @@ import gavel.cli.Weather.Fault;
 import gavel.protocol.file.Json;
 import gavel.rehearsal.cluster.ClusterFolder;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
@@ -203,6 +204,21 @@ class FirmTest {
     }
 
     @Test
+    void aRemovedUsersBookIsNotCommitted() {
+        assertThat(send(owner(), "book", "north", 10).status()).isEqualTo(200);
+        List<Map<String, String>> rows = List.of(row("south", 300), row("east", 300));
+        Map.of("put", Map.of("bids", rows, "book", true), "book", Map.of("rows", rows))
+                .forEach((route, body) -> {
+                    String anna = add("anna", "trade");
+                    File granted = player.home.resolve("desk/users/anna.json").toFile();
+                    Reply reply =
+                            venue.weather.beforeEachEntry(granted::delete, () -> call(anna, auction(route), body));
+                    assertThat(reply.status()).isEqualTo(410);
+                });
+        assertThat(player.charged()).containsExactly("north 10");
+    }
+
+    @Test
     void theLogNamesEveryBorderAndTheBidsThatWereEndedOrPlacedAgain() {
         List<String> borders = Stream.iterate(10, it -> it < 25, it -> it + 1)
                 .map(it -> "10YFROM-------" + it + ">10YTO---------" + it)
@@ -262,7 +278,8 @@ class FirmTest {
                 .contains("<code>A01</code>");
         Reply stale = call(owner(), auction("send"), document(1, "10 9.00"));
         assertThat(stale.status()).isEqualTo(400);
-        assertThat(stale.body().path("acknowledgement").asText()).contains("<code>A02</code>", "has been given revision 2");
+        assertThat(stale.body().path("acknowledgement").asText())
+                .contains("<code>A02</code>", "has been given revision 2");
         assertThat(call(owner(), auction("bids"), "").body().findValuesAsText("amount"))
                 .containsExactly("7.50");
     }

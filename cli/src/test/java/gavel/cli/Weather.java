@@ -245,7 +245,12 @@ final class Weather implements SocketWatcher {
     /** The validators' clocks jump to the close as the work's first entry reaches one of them. */
     <T> T closingAt(Instant close, Supplier<T> work) {
         Duration then = Instant.now().until(close);
-        beforeEntries = () -> advanceClocks(then);
+        return beforeEachEntry(() -> advanceClocks(then), work);
+    }
+
+    /** The event happens on a validator's thread, whenever one of the work's entries reaches it. */
+    <T> T beforeEachEntry(Runnable event, Supplier<T> work) {
+        beforeEntries = event;
         try {
             return work.get();
         } finally {

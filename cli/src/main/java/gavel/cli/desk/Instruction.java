@@ -79,7 +79,12 @@ final class Instruction implements Caller {
         return callerIsThere.getAsBoolean() && leave(State.GONE_AHEAD);
     }
 
-    /** It is dropped if its user's rights change before it is stored. */
+    @Override
+    public boolean commits() {
+        return isPermitted.getAsBoolean();
+    }
+
+    /** It never counts if its user's rights change before it is stored, or for a book before that is committed. */
     void isBy(String name, BooleanSupplier hasSameRights) {
         user = name;
         isPermitted = hasSameRights;

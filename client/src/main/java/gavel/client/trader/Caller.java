@@ -17,6 +17,11 @@ public interface Caller {
         return true;
     }
 
+    /** Is asked once a book's members have their receipts, which may be long afterwards. If it says no, the book never counts. */
+    default boolean commits() {
+        return true;
+    }
+
     /** Is told the slots of the request's new entries, once they are on disk. A book's commit is among them, though it has yet to be sent. */
     default void stored(List<Digest> slots) {}
 }

@@ -118,7 +118,7 @@ final class Command {
         }
         try {
             announce(caller, stored);
-            Outcome outcome = new Delivery(auction, request, stored, progress, patience).deliver();
+            Outcome outcome = new Delivery(auction, request, stored, progress, patience).deliver(caller);
             outlast(stored);
             return outcome;
         } catch (BookNotSet e) {

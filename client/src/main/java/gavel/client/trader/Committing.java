@@ -42,11 +42,15 @@ record Committing(OwnAuction auction, List<Word> members, Progress progress, Dur
     }
 
     /** Throws if the book is sure not to count. */
-    Sent send(Entries commit) {
+    Sent send(Entries commit, Caller caller) {
         List<Fate> lacking = auction.sender.sendOnce(Word.bytes(members), progress, patience).stream()
                 .filter(fate -> !(fate instanceof Fate.Acknowledged))
                 .toList();
-        if (lacking.isEmpty()) {
+        if (!caller.commits()) {
+            learn(new Fact.Excluded(members.getFirst().slot));
+            var _ = auction.trader.stores.flush();
+            throw new BookNotSet(true, "its caller lost the right to set it before it was committed");
+        } else if (lacking.isEmpty()) {
             return sendCommit(commit);
         } else if (members.stream().allMatch(StoppedEmptyBooks::isMemberOfOne)
                 && lacking.getFirst().against().equals(Optional.of(Reason.NO_ROOM))) {

@@ -17,8 +17,8 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
     private static final int ROUNDS = 4;
 
     /** Throws {@link BookNotSet} for a book that is sure not to count. */
-    Outcome deliver() {
-        return stored.planned().together() ? deliverBook() : deliverSingly();
+    Outcome deliver(Caller caller) {
+        return stored.planned().together() ? deliverBook(caller) : deliverSingly();
     }
 
     private Outcome deliverSingly() {
@@ -84,9 +84,9 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         });
     }
 
-    private Outcome deliverBook() {
-        Optional<Committing.Sent> sent =
-                stored.commit().map(new Committing(auction, stored.sealed(), progress, patience)::send);
+    private Outcome deliverBook(Caller caller) {
+        Optional<Committing.Sent> sent = stored.commit()
+                .map(it -> new Committing(auction, stored.sealed(), progress, patience).send(it, caller));
         CompletableFuture<Reading> read = startRead();
         Reading reading = Survey.awaitOnAnyLine(read, patience);
         Optional<String> doubt = sent.flatMap(it -> auction.look(it::doubt))

@@ -248,8 +248,8 @@ final class Direct {
         Saving saving = new Saving(auction, stored);
         if (stored.planned().together()) {
             auction.trader.booksUnderWay.add(auction.id);
-            Thread.startVirtualThread(
-                    () -> reply(new Sent(given, saving), saving::sendBook).run());
+            Thread.startVirtualThread(() -> reply(new Sent(given, saving), () -> saving.sendBook(given.caller()))
+                    .run());
         } else {
             rows.add(new Sent(given, saving));
         }

@@ -72,10 +72,11 @@ final class Saving {
     }
 
     /** Throws {@link BookNotSet} for a book that is sure not to count. */
-    Saved sendBook() {
+    Saved sendBook(Caller caller) {
         try {
             Optional<Committing.Sent> commit = stored.commit()
-                    .map(new Committing(auction, stored.sealed(), Progress.NONE, Futures.PATIENCE)::send);
+                    .map(it ->
+                            new Committing(auction, stored.sealed(), Progress.NONE, Futures.PATIENCE).send(it, caller));
             return saved(() -> commit.stream().map(this::row).toList());
         } finally {
             auction.store.keepLearnt();
