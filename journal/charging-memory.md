@@ -33,12 +33,11 @@ Whatever a request makes a process hold is on its connection's `Charge` before i
 A bid's request decodes its query up to five times and not once, counts its parameters, and registers one more step on its charge. Its body takes the budget's lock once, as before, and its answer is encoded as before. None of this was timed.
 A JSON reply is serialised twice, first to count it. A reply over 32 KiB waits for one more thread.
 
-## An open failure
+## A wrong guess
 
-`HostileClientsTest` with `-Dgavel.seed=2` filled a heap of 384 MB in rounds 61, 92 and 122, each soon after a flood of half-sent HTTP/2 requests. An idle validator there has 143 MB live.
-In the last, class histograms showed 20,000 to 23,700 `RoutingContextImpl`, though that flood had 10,000 requests and the budget allows about 12,600 of the smallest. So streams of earlier connections outlive their charges, and what holds them is not traced.
-The likeliest cause: `Quota` forgets a displaced connection at once, but its close waits for the event loop, which first reads its other sockets. Only `reserve` waits for such closes, and a new head is counted by `take`.
-Each new request with a header of 7 KB also took about 20 KB, and was charged 12. Headers are now charged twice their text. That seed has not been run since.
+`HostileClientsTest` with seed 2 filled its heap three times, each soon after a flood of half-sent HTTP/2 requests. The guess was that `Quota.take` lets new heads in while displaced connections wait to close.
+It was not that: a dropped connection is decoded no further. Live histograms between rounds showed that the streams never went away, and a heap dump showed [what held them](bugs/hung-up-requests-stay-for-good.md).
+The same search found that a request with a header of 7 KB took about 20 KB and was charged 12, so headers are charged twice their text.
 
 ## Still uncharged
 

@@ -2,6 +2,7 @@ package gavel.node.port;
 
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -108,13 +109,15 @@ final class ServerLoop {
         Charge charge = new Charge(heldBytes, caller, bytes);
         HttpServerResponse response = request.response();
         charges.put(response, charge);
-        // Vert.x also calls this if the stream or the connection closes first.
-        response.endHandler(_ -> {
-            charges.remove(response);
-            charge.end();
-            // A request that is refused keeps its stream, until its client ends that.
-            heldBytes.hold(caller, bytes, arrived);
-        });
+        Handler<Void> end = _ -> {
+            if (charges.remove(response) != null) {
+                charge.end();
+                // A request that is refused keeps its stream, until its client ends that.
+                heldBytes.hold(caller, bytes, arrived);
+            }
+        };
+        // Vert.x calls only the second if the client hangs up or resets the stream, and may call both otherwise.
+        response.endHandler(end).closeHandler(end);
         return charge;
     }
 

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client that reads nothing can make the server hold, and do when it hangs up. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -39,6 +41,7 @@ class HeldRequestsTest {
     private static final Buffer LARGE = Buffer.buffer(new byte[32 << 20]);
 
     private final AtomicInteger arrived = new AtomicInteger();
+    private final AtomicInteger waiting = new AtomicInteger();
 
     @TempDir
     Path folder;
@@ -73,12 +76,7 @@ class HeldRequestsTest {
     @Test
     void aRefusedStreamCountsUntilItsClientEndsIt() throws Exception {
         connect("h2", BUDGET, http -> new HttpIncoming(http).reply(new byte[0]));
-        assertDropped(i -> {
-            byte[] unfinished = get(i, PADDING);
-            // The flag that ends the headers, without the one that ends the stream.
-            unfinished[4] = 4;
-            return unfinished;
-        });
+        assertDropped(i -> unfinished(i, PADDING));
     }
 
     @Test
@@ -102,6 +100,42 @@ class HeldRequestsTest {
         socket.close();
         await("every stream has ended", () -> over.get() == STREAMS / 2);
         assertThat(told.get()).isLessThan(10 * STREAMS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHangUpEndsItsStreams(boolean isWhole) throws Exception {
+        connect("h2", BUDGET, this::neverReply);
+        socket.getOutputStream().write(isWhole ? get(0, "") : unfinished(0, ""));
+        await("it arrives", () -> waiting.get() == 1);
+        socket.close();
+        await("it is over", () -> waiting.get() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET / HTTP/1.1", "POST / HTTP/1.1\r\ncontent-length: 9"})
+    void aHangUpEndsARequestOfHttp1(String start) throws Exception {
+        connect("http/1.1", BUDGET, this::neverReply);
+        socket.getOutputStream().write((start + "\r\nhost: localhost\r\n\r\n").getBytes(US_ASCII));
+        await("it arrives", () -> waiting.get() == 1);
+        socket.close();
+        await("it is over", () -> waiting.get() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStreamThatIsResetIsOverAndCostsNothing(boolean isWhole) throws Exception {
+        connect("h2", BUDGET, this::neverReply);
+        socket.getOutputStream().write(isWhole ? get(0, "") : unfinished(0, ""));
+        await("it arrives", () -> waiting.get() == 1);
+        socket.getOutputStream().write(frame(3, 0, 1, ByteBuffer.allocate(4).putInt(8)));
+        await("it is over", () -> waiting.get() == 0 && server.heldBytes() == 0);
+        assertThat(server.connections()).isOne();
+    }
+
+    private void neverReply(RoutingContext http) {
+        new HttpIncoming(http).charge().whenOver(waiting::decrementAndGet);
+        waiting.incrementAndGet();
     }
 
     private void fillTheSocketAndThenSayNothing(RoutingContext http) {
@@ -163,6 +197,13 @@ class HeldRequestsTest {
             block.put((byte) 127).put((byte) (128 | (length - 127))).put((byte) ((length - 127) >> 7));
         }
         return frame(1, 5, 2 * number + 1, block.put(("/" + path).getBytes(US_ASCII)));
+    }
+
+    private static byte[] unfinished(int number, String path) {
+        byte[] headers = get(number, path);
+        // The flag that ends the headers, without the one that ends the stream.
+        headers[4] = 4;
+        return headers;
     }
 
     private static byte[] frame(int type, int flags, int stream, ByteBuffer payload) {
