@@ -38,7 +38,7 @@ With sound clocks the receipt shows that at once. The same rule covers a line th
 A second entry with a better date was the other way, and would have doubled the rush's entries from idle programs.
 
 I first meant to refuse every call that was held up for 2 s, and to ignore less. A test of the stalled desk then let a book override one from a second later, and a limit of a second would refuse a busy desk's calls.
-So up to 5 s a held-up call reads first and gives way to what it finds, and after that it is refused.
+So up to 5 s a held-up call reads first and gives way to what it finds, and after that it is refused. A direct one that gets no read is refused after a second.
 
 ## A change and its bid
 
@@ -68,5 +68,6 @@ A border's book needed a sweep that counts with its commit, so edition V7 lets a
 ## What remains
 
 - A row that stands already is no instruction. Sealing it again would let a retry of an old file override a later change, and a file could no longer be sent twice for nothing.
+- A step whose line follows from its reference is not restated, so it comes back if a late book gives that reference a numbered line.
 - The curve is not restated if it has over 100 other steps, a bid that waits since a postponement, or an amount that the folder cannot read.
 - A waiting instruction from the page is tied to what the page showed, so it still stops for another desk's earlier change.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Weather.Fault;
 import gavel.client.Futures;
+import gavel.client.clock.Moment;
 import gavel.client.clock.Times;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Arrival;
@@ -120,6 +121,18 @@ class OneOrderTest {
 
         assertThat(Futures.join(Futures.all(answers))).allMatch(it -> it.conclusion() == Conclusion.CONFIRMED);
         assertThat(player.charged()).containsExactly("north 39");
+    }
+
+    @Test
+    void aPutThatWasHeldUpIsRefusedUnlessItCanRead() {
+        Request other = new Request.Puts(List.of(Put.bid(Wish.of("south", new Money(5_000), Optional.empty(), ""))));
+        try (Arrival late = folder.arrive(Moment.now(), Duration.ofSeconds(2))) {
+            assertThatThrownBy(() -> venue.weather.with(
+                            Fault.UNLISTED, () -> Futures.join(bids.put(other, Consent.NONE, () -> late))))
+                    .isInstanceOf(NothingSent.class)
+                    .hasMessageContaining("held up");
+        }
+        assertThat(player.charged()).containsExactly("north 100");
     }
 
     @Test

@@ -10,10 +10,10 @@ class MovedBidsTest {
     void aStepStaysWithdrawn() {
         check("""
                 main> set DE 30x10, DE 20x20, DE 10x30
-                other held> set DE 20x20, DE 10x30
+                other stalled_entries> set DE 20x20, DE 10x30
                 main file> withdraw DE 20x20 #2
                 exits 0
-                arrive
+                main> list
                 stands DE 30x10, DE 10x30
                 """);
     }

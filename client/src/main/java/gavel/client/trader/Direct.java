@@ -38,6 +38,9 @@ final class Direct {
 
     private record Sent(Given given, Saving saving) {}
 
+    /** One that was held up for longer goes only after a read. */
+    private static final Duration PROMPT = Duration.ofSeconds(1);
+
     private static final Comparator<Given> BY_NUMBER =
             Comparator.comparingLong(given -> given.arrival().number());
 
@@ -56,6 +59,9 @@ final class Direct {
 
     /** The folder's newest key at the last read. Only rounds use it. */
     private Optional<VerifyingKey> askedWith = Optional.empty();
+
+    /** When the last read for a held-up instruction began, of those that were answered. */
+    private volatile Optional<Moment> readSince = Optional.empty();
 
     Direct(OwnAuction auction) {
         this.auction = auction;
@@ -167,7 +173,12 @@ final class Direct {
         }
         if (waiting.stream().anyMatch(it -> it.arrival().heldUp().isPositive()) && !auction.isInTheRush()) {
             // It must not override what another machine has said meanwhile.
-            var _ = Survey.await(auction.survey.start(Depth.PAGE), Survey.BRIEF);
+            Moment asked = Moment.now();
+            if (Survey.await(auction.survey.start(Depth.PAGE), Survey.BRIEF)
+                    .shortfall()
+                    .isEmpty()) {
+                readSince = Optional.of(asked);
+            }
         }
         return true;
     }
@@ -235,6 +246,11 @@ final class Direct {
                         List.of()));
         if (time.passedNs() - CarriedTime.AHEAD.toNanos() >= auction.info().closeNs()) {
             throw Command.closed(auction.info());
+        } else if (arrival.heldUp().compareTo(PROMPT) > 0
+                && readSince
+                        .filter(it -> !arrival.given().until(it).isNegative())
+                        .isEmpty()) {
+            throw NothingSent.overtaken("this call was held up, and your bids may have been changed while it");
         }
         return Timing.at(arrival, time.ns(), false);
     }
@@ -296,9 +312,16 @@ final class Direct {
     }
 
     private static Runnable reply(Sent sent, Supplier<Saved> work) {
-        Runnable reply = reply(sent.given(), work);
+        AtomicBoolean mayCount = new AtomicBoolean();
+        Runnable reply = reply(sent.given(), () -> {
+            Saved saved = work.get();
+            mayCount.set(saved.rows().stream().anyMatch(row -> row.verdict() != Saved.Verdict.REFUSED));
+            return saved;
+        });
         return () -> {
-            sent.given().command().outlast(sent.saving().stored());
+            if (mayCount.get()) {
+                sent.given().command().outlast(sent.saving().stored());
+            }
             reply.run();
         };
     }
