@@ -143,7 +143,7 @@ final class UrgentOrders {
                         && rival.account().equals(revoke.account())
                         && !rival.equals(revoke)
                         && (order.ranksByDate()
-                                ? other.issuedNs() > order.issuedNs()
+                                ? other.issuedNs() > order.issuedNs() || endsTheKeyOf(other, revoke)
                                 : other.issuedNs() < order.issuedNs());
             case Instruction.Amend amend ->
                 other.issuedNs() > order.issuedNs()
@@ -154,6 +154,14 @@ final class UrgentOrders {
                                         lot -> !levelOf(lot, later).orElse(lot).equals(lot));
             default -> false;
         });
+    }
+
+    /** Whether the account will have had that key by the time of the rival, after which it never works again. */
+    private boolean endsTheKeyOf(Order rival, Instruction.Revoke revoke) {
+        return ledger.account(revoke.replacement()).isPresent()
+                || held.stream()
+                        .anyMatch(
+                                it -> it.order.instruction().equals(revoke) && it.order.issuedNs() < rival.issuedNs());
     }
 
     private static Optional<Capacity.Level> levelOf(Capacity.Level lot, Instruction.Amend amend) {

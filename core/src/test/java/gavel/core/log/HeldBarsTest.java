@@ -135,6 +135,23 @@ class HeldBarsTest {
         assertThat(onceCut(3)).doesNotContain(KeyStatus.ADMITTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReturnToAKeyThatAHeldRevocationEndsIsNotPromised(boolean hasThatKey) {
+        if (hasThatKey) {
+            var _ = order(signed(CLOSE_NS - 4, HEIGHT, new Instruction.ChangeKey("alice", key(2))));
+            net.msUntilHeight(HEIGHT + 1);
+        }
+        long height = net.log(1).ledger().height();
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        if (!hasThatKey) {
+            hold(signed(CLOSE_NS - 3, height, REVOKE), 1, 2, 3, 4);
+        }
+        hold(signed(CLOSE_NS - 2, height, REVOKE_AGAIN), 1, 2, 3, 4);
+
+        assertThat(hold(signed(CLOSE_NS - 1, height, REVOKE), 1, 2, 3, 4)).containsOnly(false);
+    }
+
     @Test
     void theRepeatOfTheSecondOnceAQuorumIsBackAdmitsItsKey() {
         assumeTrue(ranksByDate, "the second of two drafts lapses");
