@@ -199,8 +199,14 @@ class RefusalsTest extends OnFourMachines {
         assertThat(send(1, day, withdrawal)).isEqualTo("receipt");
         Entries later = value(Line.FIRST, last, 80);
 
-        assertThat(send(LAST, day, later)).isEqualTo("receipt");
+        String answer = send(LAST, day, later);
+        if (bookLags && answer.equals("pending")) {
+            // Unless a heartbeat falls into the wait, it has heard nobody, and rightly sends its client away.
+            run(300 * MS);
+            answer = lookUp(LAST, day, later);
+        }
 
+        assertThat(answer).isEqualTo("receipt");
         assertThat(statuses(withdrawal, later)).containsExactly(Status.APPLIED, Status.WITHDRAWN);
     }
 
