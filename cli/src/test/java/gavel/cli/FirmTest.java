@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -249,7 +250,7 @@ class FirmTest {
 
     private void awaitLogged(String user) {
         while (firm("log", "--json", "--user", user).out().length() < 10) {
-            Thread.yield();
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
         }
     }
 
