@@ -70,7 +70,7 @@ final class OrderDesk {
         } else {
             lackOfRoom(order)
                     .or(() -> pool.add(verified, true) ? Optional.empty() : Optional.of(Refusal.BUSY))
-                    .ifPresentOrElse(why -> reply.accept(refusal(why)), () -> await(new Caller(order, reply)));
+                    .ifPresentOrElse(why -> reply.accept(refusal(why)), () -> await(order, reply));
         }
     }
 
@@ -96,9 +96,12 @@ final class OrderDesk {
         decided.forEach(caller -> answer(caller.order(), caller.reply()));
     }
 
-    private void await(Caller caller) {
-        List<Caller> callers = waiting.computeIfAbsent(caller.order().subject(), _ -> new ArrayList<>());
-        callers.add(caller);
+    /** Callers with the same order share one copy, since it can take tens of megabytes. */
+    private void await(Order order, Consumer<OrderReply> reply) {
+        List<Caller> callers = waiting.computeIfAbsent(order.subject(), _ -> new ArrayList<>());
+        Optional<Order> kept =
+                callers.stream().map(Caller::order).filter(order::equals).findFirst();
+        callers.add(new Caller(kept.orElse(order), reply));
         if (callers.size() > MAX_CALLERS) {
             callers.removeFirst().reply().accept(refusal(Refusal.BUSY));
         }
