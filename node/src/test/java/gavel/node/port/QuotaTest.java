@@ -55,8 +55,10 @@ class QuotaTest {
     @Test
     void aHugeNewClaimClosesItsOwnConnectionAndNoOther() throws Exception {
         Caller waiting = connectAs(1);
-        Caller greedy = connectAs(2);
         quota.take(waiting, MOST / 50);
+        // What it holds must be far older than the claim.
+        Thread.sleep(500);
+        Caller greedy = connectAs(2);
 
         assertThat(quota.reserve(greedy, MOST)).isFalse();
 
