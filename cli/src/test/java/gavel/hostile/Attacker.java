@@ -183,7 +183,7 @@ final class Attacker {
         }
     }
 
-    private void prove(RawConnection connection) throws IOException {
+    void prove(RawConnection connection) throws IOException {
         byte[] challenge = connection.ask(Ask.get(Urls.CONNECTION));
         if (challenge.length == Digest.SIZE) {
             var proof = AccountProof.sign(

@@ -127,7 +127,7 @@ final class Target implements AutoCloseable {
         return System.currentTimeMillis() * 1_000_000;
     }
 
-    void fill() throws Exception {
+    void enrol() throws Exception {
         await("the start", () -> read(Urls.HEIGHT, Replies.Height.class));
         List<Instruction.Enrolment> accounts =
                 new ArrayList<>(List.of(enrolment(MALLORY, mallory), enrolment("honest", honest)));
@@ -146,7 +146,10 @@ final class Target implements AutoCloseable {
         }
         order(new Instruction.RevokeKey("revoked"));
         keys.addAll(List.of(mallory, SigningKey.generate(random)));
+    }
 
+    void fill() throws Exception {
+        enrol();
         long farNs = nowNs() + Duration.ofDays(2).toNanos();
         Sale wide = list(Listing.MAX_LOTS_WITH_PRODUCTS, farNs);
         order(new Instruction.Amend(
