@@ -248,25 +248,30 @@ test("a new price in an outage keeps the megawatts of the change before it", asy
   await market.gavel("exchange", "cancel", "cut", "--reason", "Done");
 });
 
-test("a price that is lowered again and again in an outage is reported as a success alone", async () => {
+test("a change that the trader's next one has overridden is not left as a failure", async () => {
   const auction = await list("twice", "+100m");
   await market.bid("hydro", auction, "set", book("first,30,70,"));
   const desk = await market.openAt(auction, address);
-  await button(desk, "Change the bid of 30.00 on first").waitFor();
-  await inAnOutage(async () => {
-    for (const price of ["25", "20", "12"]) {
-      await press(desk, "Change the bid of 30.00 on first");
-      await desk.getByLabel("New price").fill(price);
-      await press(desk, "Replace");
-      await unsent(desk, `to 70 MW at ${price}`).waitFor();
-    }
-  });
-  await see(desk, "The replacement for 70 MW at 12.00");
-  await desk
-    .getByText(/sending…/)
-    .first()
-    .waitFor({ state: "detached" });
-  await desk.getByText("Not re-priced").first().waitFor({ state: "detached" });
+  // The desk answers so if the second change is stored before the first is read back, which a test cannot time.
+  await desk.evaluate(`{
+    const parse = JSON.parse;
+    JSON.parse = (text) => {
+      const said = parse(text);
+      return said.conclusion && said.rows[0].step.amount === "20.00"
+        ? { ...said, conclusion: "needs_attention", rows: [{ ...said.rows[0], verdict: "overridden" }] }
+        : said;
+    };
+  }`);
+  for (const [from, to, said] of [
+    ["30.00", "20", "Not re-priced"],
+    ["20.00", "12", "The replacement for 70 MW at 12.00"],
+  ] as const) {
+    await press(desk, `Change the bid of ${from} on first`);
+    await desk.getByLabel("New price").fill(to);
+    await press(desk, "Replace");
+    await see(desk, said);
+  }
+  await desk.getByText("Not re-priced").waitFor({ state: "detached" });
   await market.gavel("exchange", "cancel", "twice", "--reason", "Done");
 });
 
