@@ -1,16 +1,13 @@
 package gavel.cli;
 
-import gavel.protocol.file.Drafts;
-import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Presence;
 import gavel.protocol.file.Vault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -37,22 +34,16 @@ final class KeyCommand {
 
         @Override
         protected Exit run() throws IOException {
-            // All are opened first, so that one wrong path or passphrase changes nothing.
-            Map<Path, byte[]> contents = new LinkedHashMap<>();
+            List<Path> files = new ArrayList<>();
             for (Path path : paths) {
-                keyFiles(path).forEach(file -> contents.put(file, Vault.open(file)));
+                files.addAll(keyFiles(path));
             }
             Optional<String> passphrase = passphrase();
-            for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
-                // A draft that a crash has left may be a plain key.
-                Drafts.removeAbandoned(DurableFiles.parent(file.getKey()));
-                Vault.rewrite(file.getKey(), file.getValue(), passphrase);
-            }
+            Vault.rewrite(files, passphrase);
             print(
-                    new Rewritten(List.copyOf(contents.keySet()), passphrase.isPresent()),
-                    out -> contents.keySet()
-                            .forEach(file ->
-                                    out.println((passphrase.isPresent() ? "Encrypted " : "Decrypted ") + file)));
+                    new Rewritten(files, passphrase.isPresent()),
+                    out -> files.forEach(
+                            file -> out.println((passphrase.isPresent() ? "Encrypted " : "Decrypted ") + file)));
             return Exit.OK;
         }
 

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.client.Network;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Passphrases;
 import gavel.protocol.file.Presence;
 import gavel.rehearsal.Practice;
 import gavel.rehearsal.cluster.EmbeddedCluster;
@@ -58,6 +59,8 @@ final class PrepareCommand extends Action {
         if (named == null) {
             throw new Failure(Exit.BAD_INPUT, "only the launcher knows where the cache goes: use bin/gavel");
         }
+        // Its keys are thrown away, and a passphrase in a pipe must be left for the command that follows.
+        System.setProperty(Passphrases.PROPERTY, "");
         Path cache = Path.of(named);
         DurableFiles.createFolder(DurableFiles.parent(cache));
         note("Preparing gavel to start quickly. This happens once, and takes some seconds...");
@@ -103,6 +106,7 @@ final class PrepareCommand extends Action {
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         // Without the optimising compiler the Vector API stays unloaded, and a cache cannot hold its classes.
         command.add("-XX:TieredStopAtLevel=1");
+        command.add("-D" + Passphrases.PROPERTY + "=");
         command.addAll(List.of("-XX:AOTCacheOutput=" + cache, "-cp", classPath, Training.class.getName()));
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code key encrypt} that is killed before its rename leaves a temporary file under the new passphrase. */
 class KilledEncryptionTest {
@@ -18,7 +17,6 @@ class KilledEncryptionTest {
     Path folder;
 
     @Test
-    @ExpectedToFail(value = "the temporary file is taken for one of the keys", withExceptions = AssertionError.class)
     void theCommandCanBeGivenAgain() throws IOException {
         Path passphrase = Files.writeString(folder.resolve("passphrase"), "a long passphrase\n");
         Path keys = folder.resolve("keys");

@@ -7,6 +7,7 @@ import gavel.node.keys.KeyBackup;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.Drafts;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Passphrases;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,10 +22,9 @@ import picocli.CommandLine.Parameters;
 final class Backups {
     /** Where the keys now are, and the clusters whose shares are among them. */
     record Moved(Path path, List<Digest> shares) {
-        static Moved of(Path path, KeyFolder keys) {
+        static Moved of(Path path, List<KeyFolder.Share> shares) {
             return new Moved(
-                    path,
-                    keys.shares().stream().map(share -> share.cluster().id()).toList());
+                    path, shares.stream().map(share -> share.cluster().id()).toList());
         }
 
         void write(PrintWriter out) {
@@ -55,7 +55,7 @@ final class Backups {
             KeyFolder keys = KeyFolder.open(config.readUnchecked().keys());
             Drafts.removeAbandoned(DurableFiles.parent(out));
             KeyBackup.FORMAT.write(out, KeyBackup.of(keys, passphrase.readNew()));
-            Moved moved = Moved.of(out, keys);
+            Moved moved = Moved.of(out, keys.shares());
             print(moved, moved::write);
             return Exit.OK;
         }
@@ -78,6 +78,11 @@ final class Backups {
         @Override
         protected Exit run() throws IOException {
             Moved moved = Moved.of(keys, KeyBackup.FORMAT.read(backup).restore(keys, passphrase.read()));
+            note(
+                    KeyFolder.isEncrypted(keys)
+                            ? "The keys are encrypted: under the passphrase that the folder had, or else that in "
+                                    + Passphrases.VARIABLE + ", or else the backup's."
+                            : "The keys are plain, as they were.");
             print(moved, moved::write);
             return Exit.OK;
         }

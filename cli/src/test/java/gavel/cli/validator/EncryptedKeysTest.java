@@ -104,6 +104,42 @@ class EncryptedKeysTest {
         assertThat(key).hasContent(plain);
     }
 
+    @Test
+    void aChangeThatStoppedAmongItsRenamesIsFinishedByItsRepeat() throws IOException {
+        admin.ok("exchange create-key @one.key");
+        admin.ok("exchange create-key @two.key");
+        String plain = Files.readString(folder.resolve("one.key"));
+        admin.ok("key encrypt @one.key --passphrase-file @other");
+        admin.ok("key encrypt @two.key --passphrase-file @right");
+
+        give("right");
+        admin.ok("key encrypt @one.key @two.key --passphrase-file @other");
+
+        give("other");
+        admin.ok("key decrypt @one.key @two.key");
+        assertThat(folder.resolve("one.key")).hasContent(plain);
+    }
+
+    @Test
+    void keysComeBackPlainOnlyIfTheyWere() {
+        admin.init(1, "a", 1, "");
+        admin.ok("validator backup @1/a/validator-0.json --out @of-plain --passphrase-file @right");
+        admin.ok("key encrypt @1/a/keys --passphrase-file @other");
+        give("other");
+        admin.ok("validator backup @1/a/validator-0.json --out @of-encrypted --passphrase-file @right");
+        System.clearProperty(Passphrases.PROPERTY);
+
+        admin.ok("validator restore @of-plain --keys @plain --passphrase-file @right");
+        admin.ok("validator restore @of-encrypted --keys @encrypted --passphrase-file @right");
+        admin.ok("validator restore @of-encrypted --keys @encrypted --passphrase-file @right");
+
+        assertThat(folder.resolve("encrypted/identity.json")).content().contains("gavel-encrypted");
+        give("right");
+        admin.ok("key decrypt @encrypted");
+        assertThat(folder.resolve("encrypted/identity.json"))
+                .hasSameTextualContentAs(folder.resolve("plain/identity.json"));
+    }
+
     private void give(String file) {
         System.setProperty(Passphrases.PROPERTY, folder.resolve(file).toString());
     }

@@ -70,6 +70,10 @@ public final class KeyFolder {
         return Presence.exists(path.resolve(IDENTITY_FILE));
     }
 
+    public static boolean isEncrypted(Path path) {
+        return Vault.isEncrypted(path.resolve(IDENTITY_FILE));
+    }
+
     public static KeyFolder open(Path path) {
         return new KeyFolder(path, Vault.read(IDENTITY, path.resolve(IDENTITY_FILE)));
     }

@@ -19,12 +19,17 @@ public final class Drafts {
         return Files.createTempFile(folder, OWN_PREFIX, SUFFIX);
     }
 
+    static boolean isDraft(Path file) {
+        String name = String.valueOf(file.getFileName());
+        return name.startsWith(".gavel") && name.endsWith(SUFFIX);
+    }
+
     /** Deletes the drafts of processes that have ended, since a secret's draft is a copy that nobody knows of. */
     public static void removeAbandoned(Path folder) {
         if (!Presence.isFolder(folder)) {
             return;
         }
-        try (DirectoryStream<Path> drafts = Files.newDirectoryStream(folder, ".gavel*" + SUFFIX)) {
+        try (DirectoryStream<Path> drafts = Files.newDirectoryStream(folder, Drafts::isDraft)) {
             for (Path draft : drafts) {
                 String name = String.valueOf(draft.getFileName());
                 if (ProcessHandle.allProcesses().map(Drafts::prefix).noneMatch(name::startsWith)) {

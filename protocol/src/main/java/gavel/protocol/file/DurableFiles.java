@@ -15,7 +15,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Writes that a crash leaves either whole or undone. Each makes the folders that it needs. */
@@ -40,6 +42,34 @@ public final class DurableFiles {
     /** Like {@link #writeSecret}, but fails if the file exists: a key that is written over is lost for good. */
     public static void createSecret(Path file, byte[] content) {
         put(file, List.of(content).iterator(), "rw-------", false);
+    }
+
+    /** Replaces none until the disk holds all, so a full one changes nothing. Each keeps its owner, which may be a service. */
+    static void replaceSecrets(Map<Path, byte[]> contents) throws IOException {
+        Map<Path, Path> filesByDraft = new LinkedHashMap<>();
+        try {
+            for (Map.Entry<Path, byte[]> content : contents.entrySet()) {
+                Path file = replaced(content.getKey());
+                // A draft that a crash has left may be a plain key.
+                Drafts.removeAbandoned(parent(file));
+                Path draft = Drafts.create(parent(file));
+                filesByDraft.put(draft, file);
+                fill(draft, List.of(content.getValue()).iterator(), "rw-------");
+                if (!Files.getOwner(draft).equals(Files.getOwner(file))) {
+                    Files.setOwner(draft, Files.getOwner(file));
+                }
+            }
+            for (Map.Entry<Path, Path> move : filesByDraft.entrySet()) {
+                Files.move(move.getKey(), move.getValue(), StandardCopyOption.ATOMIC_MOVE);
+            }
+            for (Path file : filesByDraft.values()) {
+                syncFolder(parent(file));
+            }
+        } finally {
+            for (Path draft : filesByDraft.keySet()) {
+                Files.deleteIfExists(draft);
+            }
+        }
     }
 
     /** Makes a file's content durable. Windows does that only for a file that is open for writing. */
@@ -97,6 +127,19 @@ public final class DurableFiles {
         Files.deleteIfExists(draft);
     }
 
+    private static void fill(Path draft, Iterator<byte[]> parts, String permissions) throws IOException {
+        try (OutputStream out = Files.newOutputStream(draft)) {
+            while (parts.hasNext()) {
+                out.write(parts.next());
+            }
+        }
+        var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
+        if (view != null) {
+            view.setPermissions(PosixFilePermissions.fromString(permissions));
+        }
+        sync(draft);
+    }
+
     private static void put(Path name, Iterator<byte[]> parts, String permissions, boolean replace) {
         try {
             Path file = replace ? replaced(name) : name;
@@ -104,16 +147,7 @@ public final class DurableFiles {
             createFolder(folder);
             Path draft = Drafts.create(folder);
             try {
-                try (OutputStream out = Files.newOutputStream(draft)) {
-                    while (parts.hasNext()) {
-                        out.write(parts.next());
-                    }
-                }
-                var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
-                if (view != null) {
-                    view.setPermissions(PosixFilePermissions.fromString(permissions));
-                }
-                sync(draft);
+                fill(draft, parts, permissions);
                 if (replace) {
                     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
                 } else {

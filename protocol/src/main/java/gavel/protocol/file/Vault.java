@@ -2,13 +2,14 @@ package gavel.protocol.file;
 
 import gavel.wire.Bytes;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Reads and writes the files that hold keys, plain or encrypted. A process that was given a passphrase, or has opened a file with a typed
@@ -21,6 +22,8 @@ public final class Vault {
 
     /** Opening is slow by design, and a desk or a calendar reads its keys again and again. */
     private static final Map<Attempt, byte[]> OPENED = new HashMap<>();
+
+    private static final ScopedValue<Optional<String>> OFFERED = ScopedValue.newInstance();
 
     private static Optional<String> typed = Optional.empty();
 
@@ -41,22 +44,30 @@ public final class Vault {
     }
 
     public static boolean holdsKeys(Path file) {
-        return FileFormat.kind(file).filter(KINDS::contains).isPresent();
+        return !Drafts.isDraft(file)
+                && FileFormat.kind(file).filter(KINDS::contains).isPresent();
     }
 
-    /** What the file holds, decrypted. */
-    public static byte[] open(Path file) {
-        return plain(file, Encrypted.FORMAT.content(file));
+    public static boolean isEncrypted(Path file) {
+        return FileFormat.kind(file).equals(Optional.of(Encrypted.FORMAT.name()));
     }
 
-    /** Replaces the file in one step, with what {@link #open} gave. With no passphrase it is left plain. */
-    public static void rewrite(Path file, byte[] content, Optional<String> passphrase) throws IOException {
-        // Or a service could not read what root has encrypted for it.
-        UserPrincipal owner = Files.getOwner(file);
-        DurableFiles.writeSecret(file, stored(content, passphrase));
-        if (!Files.getOwner(file).equals(owner)) {
-            Files.setOwner(file, owner);
+    /** Lets {@code work} open keys with this passphrase too, and encrypt new ones with it if the process has none of its own. */
+    public static <T> T offering(Optional<String> passphrase, Supplier<T> work) {
+        return ScopedValue.where(OFFERED, passphrase).call(work::get);
+    }
+
+    /**
+     * Puts the files under this passphrase, or with none makes them plain. Nothing changes until all have been opened and written.
+     * A crash among the last renames leaves some under each passphrase, and a repeat takes either.
+     */
+    public static void rewrite(List<Path> files, Optional<String> passphrase) throws IOException {
+        Map<Path, byte[]> contents = new LinkedHashMap<>();
+        for (Path file : files) {
+            contents.put(file, offering(passphrase, () -> plain(file, Encrypted.FORMAT.content(file))));
         }
+        contents.replaceAll((_, content) -> stored(content, passphrase));
+        DurableFiles.replaceSecrets(contents);
     }
 
     private static byte[] stored(byte[] content, Optional<String> passphrase) {
@@ -66,7 +77,7 @@ public final class Vault {
     }
 
     private static synchronized Optional<String> passphrase() {
-        return Passphrases.given().or(() -> typed);
+        return Passphrases.given().or(() -> typed).or(() -> OFFERED.orElse(Optional.empty()));
     }
 
     private static byte[] plain(Path file, byte[] content) {
@@ -75,7 +86,9 @@ public final class Vault {
 
     private static synchronized byte[] decrypt(Path file, byte[] content) {
         Encrypted encrypted = Encrypted.FORMAT.decode(content, file.toString());
-        Optional<byte[]> plain = passphrase().flatMap(words -> attempt(encrypted, words));
+        Optional<byte[]> plain = passphrase()
+                .flatMap(words -> attempt(encrypted, words))
+                .or(() -> OFFERED.orElse(Optional.empty()).flatMap(words -> attempt(encrypted, words)));
         if (plain.isEmpty() && Passphrases.given().isEmpty()) {
             String words = Passphrases.ask("Passphrase for " + file)
                     .orElseThrow(() -> new IllegalArgumentException(
