@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.ask.Inquiry;
 import gavel.client.bidding.Certificates;
 import gavel.client.bidding.Flaws;
 import gavel.client.clock.ClusterClock;
@@ -14,8 +15,11 @@ import gavel.client.read.QuestionSignatures;
 import gavel.client.read.RollReader;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Move;
 import gavel.protocol.api.Pass;
+import gavel.protocol.api.Urls;
 import gavel.wire.Digest;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -130,6 +134,18 @@ public final class Client implements AutoCloseable {
                 action.run();
             }
         });
+    }
+
+    /** A {@link #call} that is safe to repeat. If it fails, the shard is asked whether the process has moved. */
+    public CompletableFuture<Reply> find(int validator, int shard, Call call) {
+        List<Move> known = links(shard).moves();
+        CompletableFuture<Reply> first = call(validator, shard, call);
+        // Every connection is told the moves before its first reply.
+        return first.exceptionallyCompose(_ -> new Inquiry<>(this, shard, Call.get(Urls.STATUS), Reply::status)
+                .lasting(_ -> true)
+                .agreed()
+                .handle((_, _) -> links(shard).moves())
+                .thenCompose(moves -> moves.equals(known) ? first : call(validator, shard, call)));
     }
 
     /** One request to one process, which is repeated only if its connection turns out to be dead. */

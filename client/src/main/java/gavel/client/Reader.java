@@ -84,7 +84,7 @@ public final class Reader {
 
     /** One process's own word, unverified. */
     public CompletableFuture<Status> status(int validator, int shard) {
-        return client.call(validator, shard, Call.get(Urls.STATUS)).thenApply(reply -> reply.as(Status.class));
+        return client.find(validator, shard, Call.get(Urls.STATUS)).thenApply(reply -> reply.as(Status.class));
     }
 
     /** The time by the validators' clocks, as {@link gavel.client.clock.ClusterClock#estimateNs} has it. */
@@ -244,7 +244,7 @@ public final class Reader {
 
     /** One process's own word on an auction, unverified. */
     public CompletableFuture<AuctionInfo> auctionAt(int validator, int shard, String nameOrId) {
-        return client.call(validator, shard, Call.get(Urls.withEdition(Urls.auction(Names.check("auction", nameOrId)))))
+        return client.find(validator, shard, Call.get(Urls.withEdition(Urls.auction(Names.check("auction", nameOrId)))))
                 .thenApply(reply -> reply.as(AuctionInfo.class));
     }
 

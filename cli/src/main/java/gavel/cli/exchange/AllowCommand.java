@@ -46,7 +46,7 @@ final class AllowCommand extends ExchangeAction {
                 EntryAllowances.DEFAULT,
                 shortfall(
                         client,
-                        new EntryAllowances(Futures.await(client.placements().lookAgain()), rows)));
+                        new EntryAllowances(Futures.await(client.placements().present()), rows)));
         return order(client, new Instruction.Allow(rows), "Set " + what, "Already set: " + what);
     }
 

@@ -60,6 +60,7 @@ final class Ready extends ClusterAction {
     @Override
     protected Exit run(Client client) {
         Cluster cluster = Futures.await(client.placements().lookAgain());
+        var present = client.placements().present();
         var successor = client.reader().successor();
         var awaitsInheritance = client.reader().awaitsInheritance();
         List<CompletableFuture<Heard>> asked = new ArrayList<>();
@@ -83,6 +84,10 @@ final class Ready extends ClusterAction {
                 processes,
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
         int spare = ready >= cluster.quorum() ? toSpare(cluster.quorum(), processes) : ready - cluster.quorum();
+        // The first look gives up early, and a shard that it has missed may be down.
+        if (answer(present, spare, cluster).shards() > cluster.shards()) {
+            return run(client);
+        }
         requireCurrent(answer(successor, spare, Optional.empty()));
         Report<Readiness> report = new Report<Readiness>()
                 .column("validator", Readiness::validator)

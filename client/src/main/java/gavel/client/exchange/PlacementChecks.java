@@ -87,7 +87,7 @@ public record PlacementChecks(Client client, Cluster present, Placement next) {
 
     private static <T> List<T> ask(Client client, int shard, IntStream validators, String url, Class<T> type) {
         return Futures.join(Futures.all(validators
-                        .mapToObj(validator -> client.call(validator, shard, Call.get(url))
+                        .mapToObj(validator -> client.find(validator, shard, Call.get(url))
                                 .thenApply(reply -> Optional.of(reply.as(type)))
                                 .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
                                 .exceptionally(_ -> Optional.empty()))

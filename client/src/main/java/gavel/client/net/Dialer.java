@@ -49,7 +49,7 @@ public final class Dialer implements AutoCloseable {
     private final Addresses addresses;
     private final Map<String, String> environment;
     private final EventLoopGroup loops;
-    private final SslContext tls;
+    private final Map<Integer, SslContext> tlsByShard = new ConcurrentHashMap<>();
     private final Map<EventLoop, DatagramPort> ports = new ConcurrentHashMap<>();
 
     public Dialer(Cluster cluster, int threads) {
@@ -62,12 +62,8 @@ public final class Dialer implements AutoCloseable {
         this.moves = new Moves(cluster);
         this.addresses = addresses;
         this.loops = loops(threads);
-        this.tls = Tls.context(
-                SslContextBuilder.forClient()
-                        .trustManager(PinnedTrust.of(roster))
-                        .endpointIdentificationAlgorithm(null)
-                        .option(OpenSslContextOption.GROUPS, KEY_EXCHANGE),
-                Frames.PROTOCOL);
+        // Every client needs this one, and an event loop should not have to load the library.
+        var _ = tls(0);
     }
 
     public static void preload() {
@@ -100,7 +96,7 @@ public final class Dialer implements AutoCloseable {
                 proxy.map(HttpProxy::host).orElse(endpoint.host()),
                 loop,
                 address -> dial(
-                        new Handshake(member, proxy.map(it -> tunnel(it, address))),
+                        new Handshake(member, shard, proxy.map(it -> tunnel(it, address))),
                         proxy.isPresent()
                                 ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.apiPort())
                                 : new InetSocketAddress(address, endpoint.apiPort()),
@@ -123,7 +119,7 @@ public final class Dialer implements AutoCloseable {
     public synchronized void close() {
         if (!loops.isShuttingDown()) {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS)
-                    .addListener(_ -> ReferenceCountUtil.release(tls))
+                    .addListener(_ -> tlsByShard.values().forEach(ReferenceCountUtil::release))
                     .awaitUninterruptibly(5, TimeUnit.SECONDS);
         }
     }
@@ -150,6 +146,17 @@ public final class Dialer implements AutoCloseable {
         return handshake.done;
     }
 
+    private SslContext tls(int shard) {
+        return tlsByShard.computeIfAbsent(
+                shard,
+                _ -> Tls.context(
+                        SslContextBuilder.forClient()
+                                .trustManager(PinnedTrust.of(roster))
+                                .endpointIdentificationAlgorithm(null)
+                                .option(OpenSslContextOption.GROUPS, KEY_EXCHANGE),
+                        Frames.protocols(shard).toArray(String[]::new)));
+    }
+
     private static HttpProxyHandler tunnel(HttpProxy proxy, InetAddress address) {
         InetSocketAddress at = new InetSocketAddress(address, proxy.port());
         HttpProxyHandler tunnel = proxy.login()
@@ -168,10 +175,12 @@ public final class Dialer implements AutoCloseable {
     private final class Handshake extends ChannelInboundHandlerAdapter {
         final CompletableFuture<Channel> done = new CompletableFuture<>();
         private final Roster.Member member;
+        private final int shard;
         private final Optional<HttpProxyHandler> tunnel;
 
-        Handshake(Roster.Member member, Optional<HttpProxyHandler> tunnel) {
+        Handshake(Roster.Member member, int shard, Optional<HttpProxyHandler> tunnel) {
             this.member = member;
+            this.shard = shard;
             this.tunnel = tunnel;
         }
 
@@ -197,7 +206,7 @@ public final class Dialer implements AutoCloseable {
         }
 
         private void startTls(ChannelHandlerContext context) {
-            SslHandler handler = tls.newHandler(context.alloc());
+            SslHandler handler = tls(shard).newHandler(context.alloc());
             var _ = handler.handshakeFuture().addListener(shaken -> {
                 if (shaken.isSuccess()) {
                     accept(context, handler);
@@ -229,7 +238,10 @@ public final class Dialer implements AutoCloseable {
             var key = handler.engine().getSession().getPeerCertificates()[0].getPublicKey();
             if (!PinnedTrust.pin(key).equals(member.tlsPin())) {
                 exceptionCaught(context, new SSLPeerUnverifiedException("another validator answered at this address"));
-            } else if (!Frames.PROTOCOL.equals(handler.applicationProtocol())) {
+            } else if (Frames.OTHER_SHARD.equals(handler.applicationProtocol())) {
+                exceptionCaught(
+                        context, new ProtocolException("its process of another shard answered at this address"));
+            } else if (!Frames.areAgreed(shard, handler.applicationProtocol())) {
                 exceptionCaught(context, new ProtocolException("it does not speak " + Frames.PROTOCOL));
             } else {
                 done.complete(context.channel());

@@ -5,16 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The API's requests and replies without HTTP, for a TLS connection that has chosen {@link #PROTOCOL}. Each is a head
+ * The API's requests and replies without HTTP, for a TLS connection that has chosen one of the {@link #protocols}. Each is a head
  * and then a body. Paths, statuses and bodies are those of HTTP in the binary encoding, and an error's body is its detail.
  */
 public final class Frames {
     /** Its name in ALPN. */
     public static final String PROTOCOL = "gavel/1";
+
+    /** What ALPN ends with if the two ends mean different shards, since one TLS key serves all of a validator's. */
+    static final String OTHER_SHARD = PROTOCOL + "-other-shard";
 
     /** A validator closes a connection that has more requests under way. */
     public static final int MOST_UNANSWERED = 10_000;
@@ -46,6 +51,15 @@ public final class Frames {
     private static final int MOST_TEXT_BYTES = 8 << 10;
 
     private Frames() {}
+
+    /** The names that either end offers in ALPN, best first. Releases before 7.0.0 know only the last. */
+    public static List<String> protocols(int shard) {
+        return List.of(PROTOCOL + "-shard-" + shard, OTHER_SHARD, PROTOCOL);
+    }
+
+    public static boolean areAgreed(int shard, @Nullable String chosen) {
+        return chosen != null && !chosen.equals(OTHER_SHARD) && protocols(shard).contains(chosen);
+    }
 
     /** The client chooses the id, and the reply repeats it. */
     public record RequestHead(int id, int bodyBytes, String path, Optional<String> authorization) {

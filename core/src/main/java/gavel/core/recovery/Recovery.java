@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -55,6 +56,7 @@ public final class Recovery {
     private final BiFunction<Integer, Optional<Part>, Memory> memoryFor;
     private final Map<Integer, Tell> replies = new TreeMap<>();
     private final BitSet answering = new BitSet();
+    private final BitSet knowLaterStart = new BitSet();
     private final Consumer<Map<Integer, Memory>> onLogHeard;
     private Consumer<Map<Integer, Memory>> onHeard;
     private Optional<Tell> formersReply = Optional.empty();
@@ -258,6 +260,9 @@ public final class Recovery {
         if (isFormer) {
             self.hearFormer(at, succession.waitsForFormer());
         }
+        if (heard && !self.retired()) {
+            retireIfOutvoted(sender, tell);
+        }
         if (heard
                 || !tell.nonce().equals(question.nonce())
                 || tell.memory().isPresent() != question.boot().isPresent()) {
@@ -283,6 +288,17 @@ public final class Recovery {
             if (isEnough()) {
                 finish();
             }
+        }
+    }
+
+    /** A later start at this address needs no move. Once every quorum has a peer that knows of it, no vote from here can count. */
+    private void retireIfOutvoted(int sender, Tell tell) {
+        if (sender != self.validator() && names(tell, other -> other.number() > boot().number())) {
+            knowLaterStart.set(sender);
+        }
+        if (knowLaterStart.cardinality()
+                > self.cluster().size() - self.cluster().quorum()) {
+            self.retire();
         }
     }
 
@@ -319,13 +335,19 @@ public final class Recovery {
     /** Whether some other start of this validator has this boot's number, or a higher one. */
     private boolean hasRival(Boot own, Tell tell) {
         return self.boots().of(self.validator()) > own.number()
-                || tell.boots().stream()
-                        .filter(boot -> boot.validator() == own.validator())
-                        .limit(1)
-                        .anyMatch(boot -> boot.number() == own.number()
-                                && !boot.start().equals(own.start())
-                                && boot.check(whereabouts.moves().cluster(), self.shard(), new Checks(self.cluster()))
-                                        .getAsBoolean());
+                || names(
+                        tell,
+                        boot -> boot.number() == own.number() && !boot.start().equals(own.start()));
+    }
+
+    /** Whether it has such a boot, signed by this validator. */
+    private boolean names(Tell tell, Predicate<Boot> such) {
+        return tell.boots().stream()
+                .filter(boot -> boot.validator() == self.validator())
+                .limit(1)
+                .anyMatch(boot -> such.test(boot)
+                        && boot.check(whereabouts.moves().cluster(), self.shard(), new Checks(self.cluster()))
+                                .getAsBoolean());
     }
 
     /** Whether its sender has started again since, perhaps without the disk that registered this boot. */

@@ -31,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Lets clients in. One thread that gives way to bids accepts their connections and shakes hands with them, each address in
@@ -66,6 +67,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     private final Quota heldBytes;
     private final Quota kernelBytes;
     private final SocketWatcher watcher;
+    private final int shard;
     private final SslContext tls;
     private final Function<Caller, ChannelHandler> framed;
     private final Set<Caller> callers = ConcurrentHashMap.newKeySet();
@@ -88,11 +90,13 @@ final class ConnectionAcceptor implements AutoCloseable {
         this.kernelBytes = new Quota(bounds.kernelBytes());
         this.watcher = site.watcher();
         this.framed = framed;
+        this.shard = site.self().shard();
         this.tls = Tls.context(
                 SslContextBuilder.forServer(site.tls().key(), site.tls().x509()),
-                Frames.PROTOCOL,
-                ApplicationProtocolNames.HTTP_2,
-                ApplicationProtocolNames.HTTP_1_1);
+                Stream.concat(
+                                Frames.protocols(site.self().shard()).stream(),
+                                Stream.of(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1))
+                        .toArray(String[]::new));
     }
 
     /** A queue whose turns go to {@code runner} within the budget, and only after the loop has next looked at its sockets. */
@@ -181,7 +185,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     private void serve(Caller caller, SslHandler handler, ServerBootstrapConfig http, Runnable ready) {
         table.shookHands(caller);
         Channel channel = caller.channel();
-        if (Frames.PROTOCOL.equals(handler.applicationProtocol())) {
+        if (Frames.areAgreed(shard, handler.applicationProtocol())) {
             channel.pipeline().addLast(framed.apply(caller));
             ready.run();
             return;

@@ -62,7 +62,8 @@ public record Health(
 
     static final String SUPERSEDED =
             "has been replaced by another machine, and only serves its disk. Stop it once that "
-                    + "one has refilled, or take the process back with gavel validator replace";
+                    + "one has refilled, or take the process back with gavel validator replace. If that one was started "
+                    + "with this one's address, stop it and restart this one";
 
     static final String STALLED = "has waited over %d s for its disk, and counts as down until the disk answers"
             .formatted(DiskStore.STALLED.toSeconds());

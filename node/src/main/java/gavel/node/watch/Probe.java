@@ -125,7 +125,8 @@ public sealed interface Probe {
     static Optional<Health> health(Cluster cluster, Peer peer, Roster.Endpoint endpoint) {
         try {
             return Optional.of(PinnedHttp.reach(cluster.roster().member(peer.validator()), endpoint)
-                    .get("/health", Health.class));
+                            .get("/health", Health.class))
+                    .filter(health -> health.shard() == peer.shard());
         } catch (IOException | MalformedException _) {
             return Optional.empty();
         }
