@@ -4,4 +4,4 @@ Found by an independent model tester of the operators' tools.
 
 A kill before the rename left a temporary file under the new passphrase. Each repeat took that for one of the folder's keys and could not open it, until someone deleted it.
 
-`KeyCommand` removes abandoned files only after it has opened all. It is open, and `KilledEncryptionTest` shows it.
+`KeyCommand` removed abandoned files only after it had opened all. `Vault.holdsKeys` now passes over a draft, at no cost. The test is `KilledEncryptionTest`.

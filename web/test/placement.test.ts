@@ -1,27 +1,17 @@
 /** A program keeps the ceremony's cluster file while the cluster gains a shard. */
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, Cluster, type Hex, readSeed, Sealer, type Transport } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Placement } from "../src/client/placement.ts";
-import { Market } from "./market.ts";
+import { freePort, Market } from "./market.ts";
 
 const market = new Market();
 let firstFile: string;
 let earlier: Hex;
-
-async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
-}
 
 function program(transport = pinned) {
   const cluster = new Cluster(firstFile);

@@ -57,12 +57,12 @@ export class Client {
 
   constructor(
     private readonly cluster: Cluster,
-    connect: (member: Member) => Transport,
+    connect: (member: Member, cluster: Cluster) => Transport,
   ) {
     cluster.checkSignaturesBy(isSigned);
     this.downloads = new Downloads(cluster.overlap);
     this.validators = cluster.members.map(
-      (member) => new Validator(cluster, connect(member), undefined, this.downloads),
+      (member) => new Validator(cluster, connect(member, cluster), undefined, this.downloads),
     );
     this.rota = new Rota(this.validators);
     this.time = new Clock(cluster.overlap, async () => {

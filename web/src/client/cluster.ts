@@ -60,7 +60,7 @@ export class Cluster {
   private readonly firstShards: number;
   private readonly accountsFrom: number;
   /** By shard, the placement that gave its addresses. */
-  private readonly addressesSince: number[] = [];
+  readonly addressesSince: number[] = [];
 
   constructor(json: string) {
     const file: ClusterFile = JSON.parse(json);

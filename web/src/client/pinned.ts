@@ -4,8 +4,9 @@ import { once } from "node:events";
 import { type ClientHttp2Session, type ClientHttp2Stream, connect as speakHttp2 } from "node:http2";
 import { createConnection } from "node:net";
 import { connect } from "node:tls";
-import type { Member } from "./cluster.ts";
+import type { Cluster, Member } from "./cluster.ts";
 import { check } from "./codec.ts";
+import { endpointOf, learnMoves } from "./moves.ts";
 import { authority, throughProxy } from "./proxy.ts";
 import { SilenceWatch, Uplink } from "./silence.ts";
 import { renewableTimeout } from "./timeout.ts";
@@ -20,7 +21,11 @@ const uplink = new Uplink();
 
 type Request = Parameters<Transport> extends [number, ...infer Rest] ? Rest : never;
 
+/** `moves` changes whenever the shard's moves do. */
+type Reply = Awaited<ReturnType<Transport>> & { moves: string };
+
 interface Opened {
+  shard: number;
   session: ClientHttp2Session;
   bytesRead(): number;
 }
@@ -38,10 +43,7 @@ async function content(reply: ClientHttp2Stream, onChunk: () => void): Promise<U
 }
 
 /** Sends nothing until the other end has shown the key that the cluster file pins for this member. */
-async function open(member: Member, shard: number): Promise<Opened> {
-  const endpoint = member.endpoints[shard];
-  check(endpoint !== undefined, `${member.name} has no shard ${shard}`);
-  const { host, apiPort: port } = endpoint;
+async function open(member: Member, shard: number, host: string, port: number): Promise<Opened> {
   const signal = AbortSignal.timeout(CONNECT_MS);
   const unreachable = (cause: Error) => {
     throw new Unsent(`${member.name} cannot be reached: ${cause.message}`, { cause });
@@ -72,18 +74,20 @@ async function open(member: Member, shard: number): Promise<Opened> {
     () => {},
   );
   session.setTimeout(QUIET_MS, () => session.close());
-  return { session, bytesRead: () => line.bytesRead };
+  return { shard, session, bytesRead: () => line.bytesRead };
 }
 
 /** One connection, from its handshake to its end. It keeps the program alive only while a request is under way. */
 class Link {
   readonly watch: SilenceWatch;
   private readonly session: ClientHttp2Session;
+  private readonly shard: number;
   private readonly openedMs = performance.now();
   private requests = 0;
   private isDead = false;
 
-  constructor({ session, bytesRead }: Opened, dial: () => Promise<Link>, onReplaced: (by: Link) => void) {
+  constructor({ shard, session, bytesRead }: Opened, dial: () => Promise<Link>, onReplaced: (by: Link) => void) {
+    this.shard = shard;
     this.session = session;
     session.unref();
     this.watch = new SilenceWatch(uplink, {
@@ -107,7 +111,7 @@ class Link {
   }
 
   /** @param madeMs when the request was first made. A connection that is older may have been dead by then */
-  async request(madeMs: number, ...[path, body, authorization, onNotice, onPart]: Request): ReturnType<Transport> {
+  async request(madeMs: number, ...[path, body, authorization, onNotice, onPart]: Request): Promise<Reply> {
     const { session } = this;
     const { signal, renew, cancel } = renewableTimeout(TIMEOUT_MS);
     const holdMs = Number(/[?&]waitMs=(\d+)/.exec(path)?.[1] ?? 0);
@@ -125,7 +129,13 @@ class Link {
       };
       const stream = session.request(headers, { signal, endStream: false });
       let withoutQuorum = false;
+      let moves = "";
       stream.on("response", (reply) => {
+        if (Number(reply["gavel-shard"] ?? this.shard) !== this.shard) {
+          stream.destroy(new Error("the validator's process of another shard answered at this address"));
+          return;
+        }
+        moves = String(reply["gavel-moves"] ?? "");
         status = reply[":status"] ?? 0;
         withoutQuorum = WITHOUT_QUORUM in reply;
         onNotice?.();
@@ -139,7 +149,7 @@ class Link {
       if (status === 0) {
         throw new Error("the connection closed before the reply");
       }
-      return { status, body: reply, withoutQuorum };
+      return { status, body: reply, withoutQuorum, moves };
     } catch (cause) {
       session.close();
       const wasDead = this.isDead || (status === 0 && !signal.aborted && this.openedMs < madeMs);
@@ -156,12 +166,14 @@ class Link {
 
 /** The way to one process. It opens a connection when one is needed. */
 class Connection {
+  /** What its replies said of the moves when it was last asked for them. */
+  moves = "";
   private link: Promise<Link> | undefined;
 
   constructor(private readonly open: () => Promise<Opened>) {}
 
   /** Whoever listens for a notice must know of each copy that may have arrived, so only other requests are repeated. */
-  async request(...request: Request): ReturnType<Transport> {
+  async request(...request: Request): Promise<Reply> {
     const [, , , onNotice] = request;
     const madeMs = performance.now();
     for (;;) {
@@ -198,11 +210,34 @@ class Connection {
   }
 }
 
-/** Requests to one process share an HTTP/2 connection. */
-export function pinned(member: Member): Transport {
-  const connections: Connection[] = [];
-  return (shard, ...request) => {
-    connections[shard] ??= new Connection(() => open(member, shard));
-    return connections[shard].request(...request);
+/** Requests to one process share an HTTP/2 connection. Given the member's cluster, it follows the moves that any of its members tell of. */
+export function pinned(member: Member, cluster?: Cluster): Transport {
+  const machines: { address: string; connection: Connection }[] = [];
+  const connectionTo = (shard: number) => {
+    const endpoint = endpointOf(member, shard, cluster);
+    check(endpoint !== undefined, `${member.name} has no shard ${shard}`);
+    const { host, apiPort } = endpoint;
+    const address = authority(host, apiPort);
+    if (machines[shard]?.address !== address) {
+      machines[shard] = { address, connection: new Connection(() => open(member, shard, host, apiPort)) };
+    }
+    return machines[shard].connection;
+  };
+  return async (shard, ...request) => {
+    const connection = connectionTo(shard);
+    const { moves, ...reply } = await connection.request(...request);
+    if (cluster && moves !== connection.moves) {
+      connection.moves = moves;
+      const heard = connection
+        .request("/v1/moves")
+        .then(({ body }) => learnMoves(cluster, shard, body))
+        .catch(() => {
+          connection.moves = "";
+        });
+      // A bid's answer waits for nothing.
+      const [, , , onNotice] = request;
+      await (onNotice ? undefined : heard);
+    }
+    return reply;
   };
 }

@@ -17,6 +17,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Move;
 import gavel.protocol.api.Pass;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.wire.Digest;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -45,6 +47,7 @@ public final class Client implements AutoCloseable {
     private final RollReader rolls;
     private final Placements placements;
 
+    private final AtomicBoolean askingTheWay = new AtomicBoolean();
     private volatile boolean closed;
 
     Client(Network network, Loop loop, int connections) {
@@ -194,7 +197,20 @@ public final class Client implements AutoCloseable {
         Objects.checkIndex(shard, cluster().roster().addressedShards());
         return links.computeIfAbsent(
                 shard,
-                _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed, clock::guessNs));
+                _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed, clock::guessNs)
+                        .whenOutOfReach(() -> askTheWayTo(shard)));
+    }
+
+    /** Every process knows the moves of all shards. One question at a time, or two shards that are down would prompt each other's for ever. */
+    private void askTheWayTo(int shard) {
+        int other = shard == 0 ? 1 : 0;
+        if (other < cluster().shards() && askingTheWay.compareAndSet(false, true)) {
+            var _ = new Inquiry<>(this, other, Call.get(Urls.MOVES), reply -> reply.as(Replies.Moves.class))
+                    .lasting(_ -> true)
+                    .agreed(_ -> true)
+                    .thenAcceptAsync(all -> all.forEach(said -> links(shard).learn(said.moves())), loop)
+                    .whenCompleteAsync((_, _) -> askingTheWay.set(false), loop);
+        }
     }
 
     public Flaws flaws() {

@@ -150,6 +150,11 @@ public final class Validator {
         return recovery.superseded();
     }
 
+    /** The running machine that this process takes over from, while it cannot finish without it. */
+    public Optional<Address> awaitedFormer() {
+        return recovery.awaitedFormer();
+    }
+
     public Self self() {
         return self;
     }
@@ -273,7 +278,11 @@ public final class Validator {
             case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
             case ResultMessage it -> copier.onMessage(from, it);
             case SlotsMessage it -> otherShards.onMessage(from, it);
-            case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
+            case Message.Heartbeat it
+            when neighbour -> {
+                self.liveness().heartbeat(sender, it);
+                recovery.onVotingAs(sender, it.boot());
+            }
             case Message.Lagging _ when neighbour -> self.strain().onLagging(sender);
             case Message.Ping(long sentNs) -> self.send(from, new Message.Echo(sentNs));
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
@@ -464,7 +473,10 @@ public final class Validator {
                         backlogNs,
                         mayRest,
                         heap.lotsThatFit(),
-                        beat -> self.host().send(self.shardPeers(), beat));
+                        beat -> self.host()
+                                .send(
+                                        self.shardPeers(),
+                                        beat.ofBoot(self.boots().of(self.validator()))));
         refill.tick();
         cancelled.tick();
         if (self.active() && !refilled) {

@@ -242,18 +242,22 @@ public final class Node implements AutoCloseable {
      * may be half refilled. Returns whether it did anything.
      */
     public static boolean genesis(NodeConfig config) {
-        return genesis(config, Validator::genesis);
+        return genesis(config, false, Validator::genesis);
     }
 
-    /** The same for a caller that cannot know. See {@link Recovery#genesisIfAllAgree}. */
-    public static boolean genesisIfAllAgree(NodeConfig config) {
-        return genesis(config, Recovery::genesisIfAllAgree);
+    /**
+     * The same for a caller that cannot know. See {@link Recovery#genesisIfAllAgree}.
+     *
+     * @param unused whether the shard can have had no auction, so that a second time does no harm
+     */
+    public static boolean genesisIfAllAgree(NodeConfig config, boolean unused) {
+        return genesis(config, unused, Recovery::genesisIfAllAgree);
     }
 
-    private static boolean genesis(NodeConfig config, Consumer<Store> mark) {
+    private static boolean genesis(NodeConfig config, boolean unused, Consumer<Store> mark) {
         Cluster cluster = ClusterFile.read(config.cluster());
         KeyFolder keys = KeyFolder.open(config.keys());
-        if (keys.hadGenesis(cluster, config.shard())) {
+        if (!unused && keys.hadGenesis(cluster, config.shard())) {
             return false;
         }
         Peer self = config.peerIn(cluster, keys);

@@ -60,7 +60,6 @@ final class Ready extends ClusterAction {
     @Override
     protected Exit run(Client client) {
         Cluster cluster = Futures.await(client.placements().lookAgain());
-        var present = client.placements().present();
         var successor = client.reader().successor();
         var awaitsInheritance = client.reader().awaitsInheritance();
         List<CompletableFuture<Heard>> asked = new ArrayList<>();
@@ -85,7 +84,7 @@ final class Ready extends ClusterAction {
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
         int spare = ready >= cluster.quorum() ? toSpare(cluster.quorum(), processes) : ready - cluster.quorum();
         // The first look gives up early, and a shard that it has missed may be down.
-        if (answer(present, spare, cluster).shards() > cluster.shards()) {
+        if (spare >= 0 && Futures.await(client.placements().present()).shards() > cluster.shards()) {
             return run(client);
         }
         requireCurrent(answer(successor, spare, Optional.empty()));

@@ -87,7 +87,8 @@ final class Accept extends Action {
                 requireFormerGone(present, new Peer(validator, shard), next);
             }
             Cluster placed = present.under(next);
-            ClusterFile.write(config.cluster(), placed);
+            // A shard that is to go stays in use until the order, and its process needs to find it in the file.
+            ClusterFile.write(config.cluster(), next.shards() < present.shards() ? present : placed);
             keys.accept(placed.idOf(next));
             print(
                     new AcceptedPlacement(

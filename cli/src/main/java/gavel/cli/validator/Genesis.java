@@ -2,9 +2,12 @@ package gavel.cli.validator;
 
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.client.Futures;
+import gavel.client.Network;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.watch.Probe;
+import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,10 +28,10 @@ final class Genesis extends Action {
     @Override
     protected Exit run() {
         NodeConfig config = configFile.read();
-        boolean begun = Probe.shard(ClusterFile.read(config.cluster()), config.shard()).stream()
-                .anyMatch(probe ->
-                        probe instanceof Probe.Answered peer && peer.health().active());
-        boolean written = !begun && Node.genesisIfAllAgree(config);
+        Cluster cluster = ClusterFile.read(config.cluster());
+        boolean unused = awaitsItsOrder(cluster, config.shard());
+        boolean written =
+                (unused || !hasActiveProcess(cluster, config.shard())) && Node.genesisIfAllAgree(config, unused);
         print(
                 new Done(written),
                 out -> out.println(
@@ -38,5 +41,24 @@ final class Genesis extends Action {
                                         + " up. If it has begun before, this one refills instead."
                                 : "Nothing to do: this shard has begun. Run the process, and it fetches what it lacks."));
         return Exit.OK;
+    }
+
+    /** Such a shard has had no auction, whatever an earlier draft has left, and whatever former processes run at its addresses. */
+    private static boolean awaitsItsOrder(Cluster cluster, int shard) {
+        if (cluster.addressesSince(shard) == 0) {
+            return false;
+        }
+        try (Network network = new Network(cluster)) {
+            return Futures.await(network.client().placements().present())
+                            .placement()
+                            .number()
+                    < cluster.addressesSince(shard);
+        }
+    }
+
+    private static boolean hasActiveProcess(Cluster cluster, int shard) {
+        return Probe.shard(cluster, shard).stream()
+                .anyMatch(probe ->
+                        probe instanceof Probe.Answered peer && peer.health().active());
     }
 }

@@ -75,6 +75,7 @@ class LeftBehindTest {
                 0,
                 true,
                 Optional.empty(),
+                Optional.empty(),
                 false,
                 Optional.empty(),
                 false,

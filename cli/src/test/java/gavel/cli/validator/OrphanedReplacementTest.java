@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The old machine stops between {@code validator replace} and the new one's start. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -24,9 +23,6 @@ class OrphanedReplacementTest {
     Path folder;
 
     @Test
-    @ExpectedToFail(
-            value = "nothing tells the doctor that the process waits for its old machine",
-            withExceptions = AssertionError.class)
     void theDoctorNamesTheRemedy() throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String key = admin.ok("exchange create-key @exchange.key").strip();

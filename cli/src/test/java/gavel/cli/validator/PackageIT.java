@@ -109,6 +109,22 @@ class PackageIT {
         }
     }
 
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theFirstAccountTakesItsPassphraseFromAPipe() throws Exception {
+        ProcessBuilder create = launcher("account create anna")
+                .redirectOutput(work.resolve("create.log").toFile());
+        create.environment().put("XDG_CACHE_HOME", work.resolve("cache").toString());
+        create.environment().put("GAVEL_PASSPHRASE_FILE", "/dev/stdin");
+        started.add(create.start());
+        try (var pipe = started.getLast().outputWriter()) {
+            pipe.write("a long passphrase\n");
+        }
+
+        assertThat(started.getLast().waitFor()).isZero();
+        assertThat(work.resolve("anna/key-1.json")).content().contains("gavel-encrypted");
+    }
+
     private static List<String> anchors(Path page) throws IOException {
         return Files.readAllLines(page).stream()
                 .filter(line -> line.matches("#+ .*"))

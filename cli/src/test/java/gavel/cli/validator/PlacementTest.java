@@ -21,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -162,6 +164,59 @@ class PlacementTest {
         assertThat(admin.ok("exchange placement" + KEY)).startsWith("Placement 0 has 1 shard and");
     }
 
+    @Test
+    void aShardBeginsAfterASecondDraftAndRefillsWhileItsRemovalWaits() throws Exception {
+        drawUp("dropped", "--shards 2 --addresses " + machines(1), "anna,1\n");
+        accept("dropped");
+        for (String config : configs(1)) {
+            genesis(config, 1);
+        }
+        drawUp("two", "--shards 2 --addresses " + machines(1), "anna,1\n");
+        accept("two");
+        begin(1);
+        admin.ok("exchange place @two.json" + KEY);
+
+        drawUp("one", "--shards 1", "anna,0\n");
+        accept("one");
+        admin.stop(configs(1)[0]);
+        emptyFolder(configs(1)[0], 1);
+        admin.start(configs(1)[0]);
+
+        assertThat(admin.ok("exchange ready" + CLUSTER)).contains("4 of 4 validators are ready");
+    }
+
+    @Test
+    void aFormerProcessDoesNotPassForAShardThatHasBegun() throws Exception {
+        drawUp("two", "--shards 2 --addresses " + machines(1), "anna,1\n");
+        accept("two");
+        begin(1);
+        admin.ok("exchange place @two.json" + KEY);
+        drawUp("one", "--shards 1", "anna,0\n");
+        accept("one");
+        admin.ok("exchange place @one.json" + KEY);
+
+        drawUp("again", "--shards 2 --addresses @machines.csv", "anna,1\n");
+        admin.stop(configs(1)[0]);
+        admin.ok("validator accept @1/a/validator-0.json @again.json");
+
+        genesis(configs(1)[0], 1);
+    }
+
+    @Test
+    void anAddedShardThatIsOffIsSeenThoughTheFirstAnswersLate() throws Exception {
+        drawUp("two", "--shards 2 --addresses " + machines(1), "anna,1\n");
+        accept("two");
+        begin(1);
+        admin.ok("exchange place @two.json" + KEY);
+        admin.stop(configs(1));
+
+        // Each process waits at its next message, for longer than the command's first look lasts.
+        var silence = new CompletableFuture<Boolean>().completeOnTimeout(false, 3, TimeUnit.SECONDS);
+        Stream.of(configs(0)).forEach(config -> admin.deafen(config, (_, _) -> silence.join()));
+
+        assertThat(admin.gavel("exchange ready" + CLUSTER).exit()).isEqualTo(3);
+    }
+
     /** Carl wins, and each bid is counted in its account's shard. */
     private void trade(String day, Map<String, Integer> homes) {
         admin.ok("exchange list @lots.csv --name " + day + " --close +20s" + KEY);
@@ -213,18 +268,26 @@ class PlacementTest {
     private void begin(int... shards) throws Exception {
         for (int shard : shards) {
             for (String config : configs(shard)) {
-                NodeConfig own = NodeConfig.read(folder.resolve(config).resolveSibling("validator-0.json"));
-                Files.deleteIfExists(folder.resolve(config));
-                NodeConfig.FORMAT.write(
-                        folder.resolve(config),
-                        new NodeConfig(own.cluster(), own.keys(), Files.createTempDirectory(folder, "data"), shard));
-                admin.ok("validator genesis @" + config);
+                genesis(config, shard);
                 admin.launch(config);
             }
             for (String config : configs(shard)) {
                 admin.await(config, health -> health.voting() == MEMBERS.size());
             }
         }
+    }
+
+    private void genesis(String config, int shard) throws IOException {
+        emptyFolder(config, shard);
+        assertThat(admin.ok("validator genesis @" + config)).contains("is ready for its first start");
+    }
+
+    private void emptyFolder(String config, int shard) throws IOException {
+        NodeConfig own = NodeConfig.read(folder.resolve(config).resolveSibling("validator-0.json"));
+        Files.deleteIfExists(folder.resolve(config));
+        NodeConfig.FORMAT.write(
+                folder.resolve(config),
+                new NodeConfig(own.cluster(), own.keys(), Files.createTempDirectory(folder, "data"), shard));
     }
 
     private static String[] configs(int shard) {

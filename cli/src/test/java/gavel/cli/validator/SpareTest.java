@@ -2,6 +2,7 @@ package gavel.cli.validator;
 
 import static gavel.cli.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import gavel.cli.Gavel;
 import gavel.core.host.Peer;
@@ -14,6 +15,8 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.rehearsal.cluster.Addresses;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -146,6 +149,36 @@ class SpareTest {
         admin.stop(config("b", 1));
 
         assertThat(admin.ok("auction results --wait --auction day" + CLUSTER)).contains(account, "400");
+    }
+
+    @Test
+    void aSpareFindsItsShardAgainWithAnEmptyDisk() throws Exception {
+        SpareConfig spare = spare(Optional.empty());
+        old.destroyForcibly().onExit().join();
+        admin.ok("validator replace @spare.json --shard 1 --gone");
+        Process first = run("spare.json");
+        eventually(() ->
+                assertThat(Probe.health(cluster, REPLACED).map(Health::ready)).contains(true));
+        first.destroyForcibly().onExit().join();
+
+        Files.move(spare.data(), folder.resolve("lost"));
+        run("spare.json");
+
+        eventually(() ->
+                assertThat(Probe.health(cluster, REPLACED).map(Health::ready)).contains(true));
+    }
+
+    @Test
+    void aSpareFollowsTheLogWhileAllOfItsValidatorsProcessesAreDown() throws Exception {
+        spare(Optional.empty());
+        old.destroyForcibly().onExit().join();
+        admin.stop(config("a", 0));
+        run("spare.json");
+        awaitLog("spare.json", "is the spare of validator 1");
+
+        String port = Files.readString(log("spare.json")).replaceAll("(?s).*metrics are served on port (\\d+).*", "$1");
+        URL metrics = URI.create("http://127.0.0.1:" + port + "/metrics").toURL();
+        eventually(() -> assertThat(contentOf(metrics)).containsPattern("(?m)^gavel_log_height\\S* [1-9]"));
     }
 
     private void bid() {

@@ -11,6 +11,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Move;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class Links implements Transport {
     private final Loop loop;
     private final int shard;
     private final int standing;
+    private final int size;
     private final int liars;
     private final BooleanSupplier closed;
     private final LongSupplier wallNs;
@@ -40,6 +42,8 @@ public final class Links implements Transport {
     private final Redials redials;
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Address> dialled = new HashMap<>();
+    private final BitSet unreached = new BitSet();
+    private Runnable onOutOfReach = () -> {};
     private Optional<Identity> identity = Optional.empty();
     private final AtomicLong requests = new AtomicLong();
     private final AtomicLong pings = new AtomicLong();
@@ -60,10 +64,17 @@ public final class Links implements Transport {
         this.closed = closed;
         this.shard = shard;
         this.standing = standing;
+        this.size = cluster.size();
         this.liars = cluster.overlap() - 1;
         this.routes = new Routes(cluster, this);
         this.upkeep = new Upkeep(routes, standing);
         this.redials = new Redials(this);
+    }
+
+    /** Before it is used: what to do each time that the dialling of every process has failed, with no success between. */
+    public Links whenOutOfReach(Runnable action) {
+        onOutOfReach = action;
+        return this;
     }
 
     public Loop loop() {
@@ -253,7 +264,7 @@ public final class Links implements Transport {
     }
 
     /** Leaves the machines that no longer run their processes, which may never answer. */
-    void learn(List<Move> offered) {
+    public void learn(List<Move> offered) {
         var _ = dialer.moves().learn(offered);
         for (Link link : List.copyOf(links.values())) {
             Address address = dialer.moves().address(link.validator(), shard);
@@ -287,12 +298,25 @@ public final class Links implements Transport {
                                 } else {
                                     opened.completeExceptionally(failure);
                                 }
-                                loop.execute(() -> dial.ended(failure == null));
+                                loop.execute(() -> {
+                                    dial.ended(failure == null);
+                                    tried(validator, failure == null);
+                                });
                             });
                         },
                         () -> opened.completeExceptionally(new IOException(
                                 "it was not dialled, since the cluster is too busy for more connections")));
         return opened;
+    }
+
+    private void tried(int validator, boolean reached) {
+        unreached.set(validator);
+        if (reached || unreached.cardinality() == size) {
+            unreached.clear();
+            if (!reached && !isClosed()) {
+                onOutOfReach.run();
+            }
+        }
     }
 
     private CompletableFuture<Channel> handshake(int validator) {

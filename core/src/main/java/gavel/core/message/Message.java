@@ -55,10 +55,21 @@ public sealed interface Message
      * @param resting whether the sender has nothing near, and will send these less often
      * @param lotsThatFit how many lots the sender has room for, in all unsettled auctions together
      * @param headsPerSecond the sender's {@link gavel.core.host.Host#headsPerSecond}
+     * @param boot the number that the sender votes with, or else 0
      */
     @Tag(1)
-    record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit, int headsPerSecond)
+    record Heartbeat(
+            long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit, int headsPerSecond, int boot)
             implements Message {
+        public Heartbeat(
+                long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit, int headsPerSecond) {
+            this(wallNs, active, backlogNs, resting, lotsThatFit, headsPerSecond, 0);
+        }
+
+        public Heartbeat ofBoot(int number) {
+            return new Heartbeat(wallNs, active, backlogNs, resting, lotsThatFit, headsPerSecond, active ? number : 0);
+        }
+
         @Override
         public boolean rides() {
             return true;

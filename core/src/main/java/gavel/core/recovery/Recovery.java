@@ -143,6 +143,15 @@ public final class Recovery {
         }
     }
 
+    /** Tells a peer that votes with this number if its validator has started again since. */
+    public void onVotingAs(int sender, int number) {
+        if (number > 0 && number < self.boots().of(sender)) {
+            self.send(
+                    sender,
+                    new Tell(Digest.ZERO, refilling, boots.of(sender).stream().toList(), Optional.empty()));
+        }
+    }
+
     /** This start's boot. Only once recovery has ended. */
     Boot boot() {
         return question.boot().orElseThrow();
@@ -179,6 +188,10 @@ public final class Recovery {
     /** Whether a running machine may hold what this one has yet to copy. This one does not count as faulty, so it must tell no peer what it lacks. */
     public boolean isCopyingFormer() {
         return succession.waitsForFormer();
+    }
+
+    public Optional<Address> awaitedFormer() {
+        return succession.former().filter(_ -> succession.waitsForFormer());
     }
 
     /** The peers' memories are on this disk. */
@@ -293,7 +306,9 @@ public final class Recovery {
 
     /** A later start at this address needs no move. Once every quorum has a peer that knows of it, no vote from here can count. */
     private void retireIfOutvoted(int sender, Tell tell) {
-        if (sender != self.validator() && names(tell, other -> other.number() > boot().number())) {
+        if (sender != self.validator()
+                && !knowLaterStart.get(sender)
+                && names(tell, other -> other.number() > boot().number())) {
             knowLaterStart.set(sender);
         }
         if (knowLaterStart.cardinality()

@@ -21,6 +21,7 @@ import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,43 @@ class TwoProcessesTest {
         new HeldInquiry(self, recovery).onQuestion(21, new AskHeld(successors, Digest.ZERO, List.of()));
 
         assertThat(self.vote(Digest.ZERO).boots().of(1)).isLessThan(2);
+    }
+
+    /** A copy of its host was started, and stopped again. */
+    @Test
+    void aProcessStopsVotingOnceEveryQuorumKnowsOfALaterStart() {
+        Recovery.genesis(host);
+        host.runMs(0);
+        Recovery recovery = start();
+        answer(recovery);
+        answer(recovery);
+        Boot.Start start = new Boot.Start(7, Optional.empty());
+        Boot forged = Boot.sign(self.cluster(), 0, 1, 2, start, ALL.identity(2));
+        Boot later = Boot.sign(self.cluster(), 0, 1, 2, start, self.identity());
+        BiConsumer<Integer, Boot> tell = (peer, boot) -> recovery.onMessage(
+                peer, Address.LISTED, new Tell(Digest.ZERO, false, List.of(boot), Optional.of(NOTHING)));
+
+        IntStream.rangeClosed(2, 21).forEach(peer -> tell.accept(peer, forged));
+        IntStream.rangeClosed(2, 8).forEach(peer -> tell.accept(peer, later));
+        assertThat(self.active()).isTrue();
+
+        tell.accept(9, later);
+        assertThat(self.active()).isFalse();
+        assertThat(recovery.superseded()).isTrue();
+    }
+
+    @Test
+    void aPeerThatVotesWithAnOutlivedBootIsShownTheLaterOne() {
+        Recovery recovery = start();
+        Boot later = Boot.sign(self.cluster(), 0, 2, 5, new Boot.Start(7, Optional.empty()), ALL.identity(2));
+        assertThat(recovery.registers(2, later)).isTrue();
+
+        recovery.onVotingAs(2, 5);
+        recovery.onVotingAs(2, 0);
+        assertThat(host.take(Tell.class)).isEmpty();
+
+        recovery.onVotingAs(2, 4);
+        assertThat(host.take(Tell.class)).flatExtracting(Tell::boots).containsExactly(later);
     }
 
     /** Two spares fenced one machine. The other was quicker, and nobody has said that it is gone. */

@@ -29,7 +29,7 @@ final class Access {
         /** The same, and also while the process recovers, for what an urgent order needs. */
         SIGNER,
 
-        /** The exchange's, once a quorum has shown that the key still works, as for the next two. Or that of this validator's own identity, which its spare has. */
+        /** The exchange's, once a quorum has shown that the key still works, as for the next two. Or that of any validator's identity, which its spare has. */
         FOLLOWER,
 
         /** The exchange's, or for the final state that of the next cluster's roster, until that cluster has taken over. */
@@ -155,7 +155,8 @@ final class Access {
 
     private void asFollower(Request request, Runnable step) {
         Pass pass = pass(request, "");
-        if (pass.key().equals(backend.validator().self().identity().verifyingKey())) {
+        if (backend.validator().self().cluster().roster().members().stream()
+                .anyMatch(member -> member.identity().equals(pass.key()))) {
             verify(request, pass, Pass.LIFE, step);
         } else {
             verify(request, pass, Pass.LIFE, () -> asCurrentExchange(request, pass, step));

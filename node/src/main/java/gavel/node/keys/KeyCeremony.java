@@ -137,7 +137,7 @@ public final class KeyCeremony {
             }
             try {
                 if (earlier.isPresent()) {
-                    Node.genesisIfAllAgree(config);
+                    Node.genesisIfAllAgree(config, false);
                 } else {
                     new DataFolder(config.data()).keepApart(cluster);
                     Node.genesis(config);

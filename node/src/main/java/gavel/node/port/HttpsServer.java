@@ -6,6 +6,7 @@ import gavel.client.net.Frames;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
 import gavel.protocol.Move;
+import gavel.protocol.api.Urls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
@@ -18,6 +19,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -148,7 +150,10 @@ public final class HttpsServer implements AutoCloseable {
                     .connectionHandler(loop::admit)
                     // A client that hangs up is no news, and could fill the log.
                     .exceptionHandler(_ -> {})
-                    .requestHandler(loop::handle)
+                    .requestHandler(request -> {
+                        introduce(request.response());
+                        loop.handle(request);
+                    })
                     .listen();
         };
         try {
@@ -166,6 +171,14 @@ public final class HttpsServer implements AutoCloseable {
         }
     }
 
+    private void introduce(HttpServerResponse response) {
+        response.putHeader(Urls.SHARD_HEADER, Integer.toString(site.self().shard()));
+        long moved = moves.get().stream().mapToLong(Move::count).sum();
+        if (moved != 0) {
+            response.putHeader(Urls.MOVES_HEADER, Long.toString(moved));
+        }
+    }
+
     /** From now on clients get only what the auctions in memory leave of the heap. {@code takenBytes} is for any thread. */
     public void giveWayTo(LongSupplier takenBytes) {
         vertx.setPeriodic(
@@ -174,7 +187,7 @@ public final class HttpsServer implements AutoCloseable {
                         takenBytes.getAsLong(), Runtime.getRuntime().maxMemory())));
     }
 
-    /** Before {@link #listen}: clients that speak in frames are told these, and again when they change. */
+    /** Before {@link #listen}: clients are told of these, and again when they change. */
     public void announce(Supplier<List<Move>> inThisShard) {
         moves = inThisShard;
     }

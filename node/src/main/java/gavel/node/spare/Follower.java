@@ -14,14 +14,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the log from the validator's own processes, so that a takeover finds every account in memory. */
+/** Reads the log, so that a takeover finds every account in memory. */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final Duration PERIOD = Duration.ofMillis(250);
 
+    private final Cluster cluster;
     private final int validator;
     private final Lookout lookout;
     private final FollowedLog log;
@@ -30,6 +33,7 @@ final class Follower {
     private volatile boolean stopped;
 
     Follower(Cluster cluster, int validator, Lookout lookout, Store store) {
+        this.cluster = cluster;
         this.validator = validator;
         this.lookout = lookout;
         this.log = new FollowedLog(cluster, store);
@@ -54,24 +58,28 @@ final class Follower {
 
     private void follow() {
         boolean failing = false;
-        // The first shard's process is the busiest, so it is asked last.
-        for (int shard = lookout.shards() - 1; !stopped; ) {
-            Peer source = new Peer(validator, shard);
-            try {
-                long theirs = lookout.health(source).map(Health::logHeight).orElse(0L);
-                Optional<PinnedHttp> http = lookout.http(source);
-                if (theirs > height && http.isPresent()) {
-                    read(http.get(), theirs).forEach(this::apply);
-                    failing = false;
-                    continue;
+        for (int failures = 0; !stopped; ) {
+            List<Health> ahead =
+                    sources().stream().filter(it -> it.logHeight() > height).toList();
+            if (!ahead.isEmpty()) {
+                Health theirs = ahead.get(failures % ahead.size());
+                Peer source = new Peer(theirs.validator(), theirs.shard());
+                try {
+                    List<Block> blocks = read(
+                            lookout.http(source).orElseThrow(() -> new IOException("it has fallen silent")),
+                            theirs.logHeight());
+                    if (!blocks.isEmpty()) {
+                        blocks.forEach(this::apply);
+                        failing = false;
+                        continue;
+                    }
+                } catch (IOException | IllegalArgumentException e) {
+                    if (!failing && !stopped) {
+                        LOG.warn("cannot read block {} of the log from {}: {}", height + 1, source, e.getMessage());
+                    }
+                    failing = true;
                 }
-                shard = theirs == height ? shard : Math.floorMod(shard - 1, lookout.shards());
-            } catch (IOException | IllegalArgumentException e) {
-                if (!failing && !stopped) {
-                    LOG.warn("cannot read block {} of the log from {}: {}", height + 1, source, e.getMessage());
-                }
-                failing = true;
-                shard = Math.floorMod(shard - 1, lookout.shards());
+                failures++;
             }
             try {
                 Thread.sleep(PERIOD);
@@ -79,6 +87,19 @@ final class Follower {
                 return;
             }
         }
+    }
+
+    /** The validator's own processes, with the first shard's last, since it is the busiest. Others only if none of those has the log. */
+    private List<Health> sources() {
+        List<Health> own = IntStream.range(0, lookout.shards())
+                .mapToObj(shard -> lookout.health(new Peer(validator, shard)))
+                .flatMap(Optional::stream)
+                .toList()
+                .reversed();
+        return own.stream().anyMatch(Health::ready)
+                ? own
+                : Stream.concat(own.stream(), Vigil.others(cluster, lookout, 0).stream())
+                        .toList();
     }
 
     private List<Block> read(PinnedHttp http, long to) throws IOException {

@@ -8,6 +8,7 @@ import gavel.node.host.ProcessHost;
 import gavel.node.watch.Health;
 import gavel.node.watch.PinnedHttp;
 import gavel.node.watch.Vacancies;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Moves;
 import gavel.protocol.Placement;
@@ -75,6 +76,10 @@ final class Lookout implements Vigil.Eyes, AutoCloseable {
                         .completeOnTimeout(false, FRESH.toMillis(), TimeUnit.MILLISECONDS))
                 .toList();
         return Shortage.isGranted(asked.stream().map(CompletableFuture::join).toList());
+    }
+
+    Address address(Peer peer) {
+        return moves.address(peer.validator(), peer.shard());
     }
 
     /** Shows that the spare is its validator's. */

@@ -19,6 +19,7 @@ import gavel.node.watch.MetricsServer;
 import gavel.node.watch.Monitor;
 import gavel.node.watch.Warming;
 import gavel.node.watch.Warmth;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.log.Chain;
@@ -28,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -146,9 +148,11 @@ public final class Spare implements Warming, AutoCloseable {
         while (config.post().isEmpty()) {
             Thread.sleep(PERIOD);
             requireStore();
-            if (vigil.isEmpty()) {
-                // The lookout asks only about what is being looked at.
-                whereOwnIsSilent();
+            OptionalInt held =
+                    IntStream.range(0, lookout.shards()).filter(this::runsHere).findFirst();
+            if (held.isPresent()) {
+                config.post(held.getAsInt(), Optional.empty());
+                break;
             }
             vigil.ifPresent(it -> it.look(System.nanoTime(), closesWithin(Monitor.NEAR_A_CLOSE))
                     .ifPresent(fenced -> config.post(fenced.shard(), Optional.of(fenced.leave()))));
@@ -163,6 +167,14 @@ public final class Spare implements Warming, AutoCloseable {
         CompletableFuture.anyOf(synced, storeFailed).exceptionally(_ -> null).join();
         requireStore();
         return new Node.HeadStart(chain, warmth == Warmth.WARM);
+    }
+
+    /** Whether the shard has this machine for its process, though the disk has forgotten. Of 2q - n, one passes on the latest move. */
+    private boolean runsHere(int shard) {
+        Peer own = new Peer(validator, shard);
+        return lookout.health(own).isEmpty()
+                && Vigil.others(cluster, lookout, shard).size() >= cluster.overlap()
+                && lookout.address(own).equals(Address.of(config.endpoint()));
     }
 
     private CompletableFuture<?> begin(Fence fence, String host, int shard) {

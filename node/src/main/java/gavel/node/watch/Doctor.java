@@ -217,6 +217,13 @@ public final class Doctor {
             find("process", Level.FAIL, "it does not answer: %s", describe(own));
         } else if (health.isSuperseded()) {
             find("process", Level.FAIL, "it %s", Health.SUPERSEDED);
+        } else if (!health.active() && health.awaitedMachine().isPresent()) {
+            find(
+                    "process",
+                    Level.FAIL,
+                    "it is recovering, which needs %d others and its old machine, at %s. If that is off for good, stop this process and give 'gavel validator replace --gone'",
+                    cluster.quorum() - 1,
+                    health.awaitedMachine().get());
         } else if (!health.active()) {
             find(
                     "process",

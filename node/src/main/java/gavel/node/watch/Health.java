@@ -7,6 +7,7 @@ import gavel.core.host.Self;
 import gavel.node.Release;
 import gavel.node.peer.Network;
 import gavel.node.store.DiskStore;
+import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
  * @param protocol the version that it speaks with its peers
  * @param active whether it has finished recovery
  * @param superseded whether another machine has taken its process over. It is absent in a release before 6.0.0
+ * @param awaitedMachine the one that it takes over from, and cannot do without
  * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
  * @param outgrown whether its peers have taken more entries than its heap holds
@@ -38,6 +40,7 @@ public record Health(
         int shard,
         boolean active,
         Optional<Boolean> superseded,
+        Optional<String> awaitedMachine,
         boolean refilling,
         Optional<String> sealedEarly,
         boolean outgrown,
@@ -92,6 +95,7 @@ public record Health(
                 self.shard(),
                 self.active(),
                 Optional.of(validator.superseded()),
+                validator.awaitedFormer().map(Address::toString),
                 validator.refilling(),
                 validator.sealedEarly(self.validator()).map(Listing::name),
                 validator.outgrown(),

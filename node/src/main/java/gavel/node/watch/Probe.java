@@ -44,9 +44,18 @@ public sealed interface Probe {
         return asked.stream().map(CompletableFuture::join).toList();
     }
 
-    /** Where processes have moved to, as the first 2q - n of a shard to answer know it. */
+    /** Where processes have moved to, as the first 2q - n of a shard to answer know it. If too few are where the file says, other shards tell. */
     static Moves moves(Cluster cluster, int shard) {
         Moves moves = new Moves(cluster);
+        boolean heard = hearMoves(moves, shard);
+        for (int other = 0; !heard && other < cluster.shards(); other++) {
+            heard = other != shard && hearMoves(moves, other);
+        }
+        return moves;
+    }
+
+    private static boolean hearMoves(Moves moves, int shard) {
+        Cluster cluster = moves.cluster();
         CompletableFuture<Void> enough = new CompletableFuture<>();
         AtomicInteger answers = new AtomicInteger();
         CompletableFuture<?>[] asked = cluster.roster().members().stream()
@@ -69,7 +78,7 @@ public sealed interface Probe {
         CompletableFuture.anyOf(enough, CompletableFuture.allOf(asked))
                 .completeOnTimeout(true, PinnedHttp.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                 .join();
-        return moves;
+        return enough.isDone();
     }
 
     /** Asks at the cluster file's address. */

@@ -223,6 +223,7 @@ class VigilTest implements Vigil.Eyes {
                 0,
                 active,
                 Optional.of(false),
+                Optional.empty(),
                 false,
                 Optional.empty(),
                 false,

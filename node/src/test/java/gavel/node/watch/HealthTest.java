@@ -31,6 +31,7 @@ class HealthTest {
                 0,
                 active,
                 Optional.of(state.equals("replaced")),
+                Optional.empty(),
                 refilling,
                 sealedEarly,
                 state.equals("short of memory"),

@@ -18,6 +18,12 @@ public final class Urls {
     /** The header on a read of the ledger by a process that hears no quorum, and so may lack the latest orders. */
     public static final String WITHOUT_QUORUM_HEADER = "gavel-without-quorum";
 
+    /** Names the shard of the process that answers, since one TLS key serves all of a validator's. */
+    public static final String SHARD_HEADER = "gavel-shard";
+
+    /** The sum of the counts of that shard's moves, if it has any. */
+    public static final String MOVES_HEADER = "gavel-moves";
+
     /** The query parameter by which a reader of the auctions takes such an answer from a process that still recovers, too. */
     public static final String RECOVERING = "recovering";
 
