@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gives the exchange's orders under one of its keys. Each is safe to give again. {@link Orders} takes those that need several keys. Thread-safe. */
@@ -160,7 +161,11 @@ public final class Exchange {
      */
     public CompletableFuture<List<Integer>> validatorsWithoutCancellation(Digest auction) {
         return Futures.then(
-                client.placements().lookAgain(), placed -> validatorsWithoutCancellation(auction, placed.shards()));
+                client.placements().present().handle((placed, _) -> Optional.ofNullable(placed)),
+                placed -> placed.map(it -> validatorsWithoutCancellation(auction, it.shards()))
+                        // There may be shards that it knows nothing of.
+                        .orElseGet(() -> CompletableFuture.completedFuture(
+                                IntStream.rangeClosed(1, cluster.size()).boxed().toList())));
     }
 
     private CompletableFuture<List<Integer>> validatorsWithoutCancellation(Digest auction, int shards) {

@@ -729,7 +729,7 @@ paths:
   /v1/log/blocks:
     get:
       operationId: blocks
-      summary: The control log's blocks, for the exchange and the validator's own spare
+      summary: The control log's blocks, for the exchange and the validators' spares
       security: [{pass: []}]
       parameters:
         - name: from
