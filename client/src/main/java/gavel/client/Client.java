@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -34,6 +35,8 @@ import java.util.function.Function;
  * threads, so never block in a callback. Cancelling a future ends the retries behind it.
  */
 public final class Client implements AutoCloseable {
+    private static final int NEWS_WITHIN_S = 2;
+
     public final QuestionSignatures questionSignatures = new QuestionSignatures();
 
     final Listings listings = new Listings(this);
@@ -139,16 +142,14 @@ public final class Client implements AutoCloseable {
         });
     }
 
-    /** A {@link #call} that is safe to repeat. If it fails, the shard is asked whether the process has moved. */
+    /** A {@link #call} for one who asks a whole shard. If it fails, and the others' replies bring news of moves, it is repeated. */
     public CompletableFuture<Reply> find(int validator, int shard, Call call) {
-        List<Move> known = links(shard).moves();
+        Links links = links(shard);
+        List<Move> known = links.moves();
         CompletableFuture<Reply> first = call(validator, shard, call);
-        // Every connection is told the moves before its first reply.
-        return first.exceptionallyCompose(_ -> new Inquiry<>(this, shard, Call.get(Urls.STATUS), Reply::status)
-                .lasting(_ -> true)
-                .agreed()
-                .handle((_, _) -> links(shard).moves())
-                .thenCompose(moves -> moves.equals(known) ? first : call(validator, shard, call)));
+        return first.exceptionallyCompose(_ -> links.movesHeard()
+                .completeOnTimeout(false, NEWS_WITHIN_S, TimeUnit.SECONDS)
+                .thenCompose(_ -> links.moves().equals(known) ? first : call(validator, shard, call)));
     }
 
     /** One request to one process, which is repeated only if its connection turns out to be dead. */
@@ -208,7 +209,7 @@ public final class Client implements AutoCloseable {
             var _ = new Inquiry<>(this, other, Call.get(Urls.MOVES), reply -> reply.as(Replies.Moves.class))
                     .lasting(_ -> true)
                     .agreed(_ -> true)
-                    .thenAcceptAsync(all -> all.forEach(said -> links(shard).learn(said.moves())), loop)
+                    .thenAcceptAsync(links(shard)::learnElsewhere, loop)
                     .whenCompleteAsync((_, _) -> askingTheWay.set(false), loop);
         }
     }

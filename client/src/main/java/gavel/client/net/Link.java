@@ -331,6 +331,7 @@ public final class Link {
                 watches.put(head.id(), request);
             }
             var _ = finish(head.id());
+            links.replied(validator);
             // A validator that answers only pings must not keep a request for ever.
             stirred |= request.isAwaited() || waiting == 0;
             if (request.isPing() && datagrams != null) {

@@ -9,6 +9,7 @@ import gavel.client.policy.Upkeep;
 import gavel.protocol.Address;
 import gavel.protocol.Cluster;
 import gavel.protocol.Move;
+import gavel.protocol.api.Replies;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.BitSet;
@@ -43,6 +44,8 @@ public final class Links implements Transport {
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Address> dialled = new HashMap<>();
     private final BitSet unreached = new BitSet();
+    private final BitSet replied = new BitSet();
+    private final CompletableFuture<Boolean> movesHeard = new CompletableFuture<>();
     private Runnable onOutOfReach = () -> {};
     private Optional<Identity> identity = Optional.empty();
     private final AtomicLong requests = new AtomicLong();
@@ -138,6 +141,17 @@ public final class Links implements Transport {
     /** Those that it has heard of in this shard. */
     public List<Move> moves() {
         return dialer.moves().inShard(shard);
+    }
+
+    /** Completes once more validators than may lie have replied, since the moves come with a connection's first reply. For any thread. */
+    public CompletableFuture<Boolean> movesHeard() {
+        return movesHeard.copy();
+    }
+
+    /** Takes what so many processes of another shard have said. */
+    public void learnElsewhere(List<Replies.Moves> said) {
+        said.forEach(it -> learn(it.moves()));
+        movesHeard.complete(true);
     }
 
     public Link to(int validator) {
@@ -264,12 +278,22 @@ public final class Links implements Transport {
     }
 
     /** Leaves the machines that no longer run their processes, which may never answer. */
-    public void learn(List<Move> offered) {
+    void learn(List<Move> offered) {
         var _ = dialer.moves().learn(offered);
         for (Link link : List.copyOf(links.values())) {
             Address address = dialer.moves().address(link.validator(), shard);
             if (!dialled.getOrDefault(link.validator(), address).equals(address)) {
                 link.leave();
+            }
+        }
+    }
+
+    void replied(int validator) {
+        if (!movesHeard.isDone()) {
+            replied.set(validator);
+            if (replied.cardinality() > liars) {
+                // After the rest of this packet.
+                loop.execute(() -> movesHeard.complete(true));
             }
         }
     }
