@@ -30,10 +30,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program tries one request until a quorum answers. Its account has a bid of 100 on north. */
 class WaitingForAQuorumTest {
@@ -165,6 +168,34 @@ class WaitingForAQuorumTest {
         assertThat(standing()).isEmpty();
         assertThat(player.run(player.home, "bid again").exit()).isZero();
         assertThat(standing()).containsExactly("north 100");
+    }
+
+    /** Liars can say as much of a settled auction with the same name, and then watch whether anything comes. */
+    @Nested
+    class AfterACancellationThatNoQuorumConfirms {
+        private int exitOfTheReplacedPrice;
+        private int exitOfANewPrice;
+
+        @BeforeEach
+        void placeBoth() {
+            assertThat(player.run(player.home, "bid replace north 50").exit()).isZero();
+            player.postpone(Player.LOTS);
+            exitOfTheReplacedPrice = place("100");
+            exitOfANewPrice = place("101");
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "a row that was replaced in that listing stops its command, on the word of 2q - n",
+                withExceptions = AssertionError.class)
+        void theAmountDoesNotDecideWhetherABidIsSent() {
+            assertThat(exitOfTheReplacedPrice).isEqualTo(exitOfANewPrice);
+        }
+
+        private int place(String amount) {
+            return player.run(player.home, Set.of(Fault.FEW_CONFIRM), List.of("bid", "place", "north", amount))
+                    .exit();
+        }
     }
 
     @Test

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BiddingTest extends OnScriptedCluster {
@@ -105,6 +106,30 @@ class BiddingTest extends OnScriptedCluster {
         servers.script = asked -> asked.reply(asked.turn() < LIARS ? copy : first);
         Fate fate = network.client()
                 .bidding(AUCTION, Long.MAX_VALUE / 2, 0)
+                .lookUp(bid)
+                .join()
+                .getFirst();
+        assertThat(fate.rank().orElseThrow().lane().owner()).isEqualTo(1);
+    }
+
+    /** The honest answer late, so that they never win the race by chance. */
+    @Test
+    @ExpectedToFail(
+            value = "around the close a lookup takes the first receipt, which may be a later copy's",
+            withExceptions = AssertionError.class)
+    void norCanTheyAroundTheClose() {
+        Entries bid = bids(1);
+        Answers first = servers.receipts(AUCTION, 1, bid, QUORUM);
+        Answers copy = servers.receipts(AUCTION, 2, bid, QUORUM);
+        servers.script = asked -> {
+            if (asked.turn() < LIARS) {
+                asked.reply(copy);
+            } else {
+                CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS).execute(() -> asked.reply(first));
+            }
+        };
+        Fate fate = network.client()
+                .bidding(AUCTION, Times.nowNs() + 10_000_000_000L, 0)
                 .lookUp(bid)
                 .join()
                 .getFirst();

@@ -30,11 +30,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReaderTest extends OnScriptedCluster {
     private static final SigningKey KEY = SigningKey.generate(new Random(1));
@@ -119,6 +121,22 @@ class ReaderTest extends OnScriptedCluster {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the balances need equal pages, from validators whose heights keep moving",
+            withExceptions = AssertionError.class)
+    void theExchangeIsShownBalancesThoughACreditComesBetweenAnyTwoAnswers() {
+        AtomicLong cents = new AtomicLong(1_000);
+        servers.script = asked -> asked.reply(new Replies.Balances(
+                Optional.empty(), List.of(balance(new Money(cents.incrementAndGet()), Money.ZERO)), Optional.empty()));
+        List<Balance> shown = reader.balances(KEY, Optional.empty())
+                .exceptionallyCompose(failure -> failure.toString().contains("gave the same answer")
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure))
+                .join();
+        assertThat(shown).hasSize(1);
+    }
+
+    @Test
     void withTooFewToOutvoteLiarsATraderIsShownNoMoreHeldAndTheExchangeNoFigure() {
         IntStream.rangeClosed(ScriptedCluster.LIARS + 3, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> asked.reply(
@@ -147,17 +165,13 @@ class ReaderTest extends OnScriptedCluster {
 
     /** The first to be asked lie, and no two of the honest agree, as while bids arrive. */
     private static Balance viewOf(ScriptedCluster.Asked asked, long lie) {
-        Money held = new Money(asked.turn() < ScriptedCluster.LIARS ? lie : 100 + asked.validator());
+        return balance(
+                new Money(1_000), new Money(asked.turn() < ScriptedCluster.LIARS ? lie : 100 + asked.validator()));
+    }
+
+    private static Balance balance(Money funds, Money held) {
         return new Balance(
-                "anna",
-                KEY.verifyingKey(),
-                false,
-                Optional.empty(),
-                new Money(1_000),
-                held,
-                Money.ZERO,
-                Money.ZERO,
-                Money.ZERO);
+                "anna", KEY.verifyingKey(), false, Optional.empty(), funds, held, Money.ZERO, Money.ZERO, Money.ZERO);
     }
 
     @Test

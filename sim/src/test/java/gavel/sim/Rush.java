@@ -110,7 +110,7 @@ final class Rush implements SimulatedClient.Front {
     private final List<Long> taken = new ArrayList<>();
     private int fates;
     private long coldAheadNs;
-    private final Set<Machine> starved = new HashSet<>();
+    private final Map<Machine, Integer> slowdowns = new HashMap<>();
     private int proposed;
     private long packets;
 
@@ -368,8 +368,12 @@ final class Rush implements SimulatedClient.Front {
 
     /** From now on each packet costs so much, and three times that on a starved machine. Its own ticks wait behind them. */
     void starve(List<Machine> machines, long eachPacketNs) {
+        starve(machines, eachPacketNs, 3);
+    }
+
+    void starve(List<Machine> machines, long eachPacketNs, int times) {
         packetNs = eachPacketNs;
-        starved.addAll(machines);
+        machines.forEach(machine -> slowdowns.put(machine, times));
         network.queueBehind(door -> Math.max(0, freeAtNs.getOrDefault(door, 0L) - agenda.nowNs()) / 2);
     }
 
@@ -379,7 +383,7 @@ final class Rush implements SimulatedClient.Front {
 
     private void sendPackets(Machine door, int count) {
         packets += packetNs > 0 ? count : 0;
-        long costNs = packetNs * SHRINKAGE * count * (starved.contains(door) ? 3 : 1);
+        long costNs = packetNs * SHRINKAGE * count * slowdowns.getOrDefault(door, 1);
         freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + costNs);
     }
 

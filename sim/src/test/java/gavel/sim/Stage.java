@@ -15,6 +15,8 @@ import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Stamp;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
 import gavel.sim.cast.Bid;
 import gavel.sim.cast.Capacity;
 import gavel.sim.cast.Keys;
@@ -31,6 +33,7 @@ import gavel.sim.world.Network;
 import gavel.sim.world.Scale;
 import gavel.sim.world.Weather;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -135,12 +138,34 @@ final class Stage {
 
     /** Starts a spare in the place of a machine that is said to be gone. */
     Machine takeOver(Machine old, boolean sameAddress) {
-        Machine spare = old.spare("spare", sameAddress);
-        fleet.replace(old, spare, Takeover.GONE);
+        return replace(old, old.spare("spare", sameAddress), Takeover.GONE);
+    }
+
+    private Machine replace(Machine old, Machine spare, Takeover takeover) {
+        fleet.replace(old, spare, takeover);
         fleet.allowed(spare);
-        Recovery.takeOver(spare.disk(), new Leave(Takeover.GONE, old.address(), 0));
+        Recovery.takeOver(spare.disk(), new Leave(takeover, old.address(), 0));
         spare.disk().afterSync(spare::start);
         return spare;
+    }
+
+    /** Starts a spare in the place of a machine that goes on running. */
+    Machine move(Machine old) {
+        Machine spare = old.spare("spare-" + old.peer().validator(), false);
+        return replace(old, spare, Takeover.RUNNING);
+    }
+
+    /** The validator says that it holds the order. */
+    boolean hold(int validator, Instruction instruction) {
+        Order order = Order.sign(
+                keys.cluster(),
+                keys.exchange(),
+                machine(validator).wallNs(),
+                new Order.After(Long.MAX_VALUE, instruction));
+        List<Boolean> replies = new ArrayList<>();
+        machine(validator).call(it -> it.log().hold(keys.verified(order), replies::add));
+        runUntil(1_000, () -> !replies.isEmpty());
+        return replies.getFirst();
     }
 
     void restart(int validator) {
@@ -192,7 +217,7 @@ final class Stage {
         return auction;
     }
 
-    private Sale sale() {
+    Sale sale() {
         return witness.auctions().getLast().sale();
     }
 

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What release 5.0.0 left in a listing that is still open is shown as the tally will judge it, can be changed, and never doubles. */
 class EarlierBidsTest {
@@ -53,6 +54,15 @@ class EarlierBidsTest {
 
     static IntStream seeds() {
         return IntStream.range(0, 60);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a plain bid has no date, so no book ends it", withExceptions = AssertionError.class)
+    void aBookEndsAPlainBidThatNoReadHasShown() {
+        send(Way.HELD, Form.PLAIN, "north", Line.FIRST, 0, 190);
+        auction.machine().send(PaperAuction.book(wish("south", 60, "")));
+        auction.arrive();
+        assertThat(auction.standing()).noneMatch(bid -> bid.startsWith("north"));
     }
 
     @ParameterizedTest

@@ -172,6 +172,17 @@ class MarksTest {
     }
 
     @Test
+    void aBidThatWasWithdrawnAndPlacedAgainOnConditionHoldsOnlyItsOwnDeposit() {
+        Entries seen = seal(bid(1, 2, 7, 500));
+
+        holdsWhatStands(List.of(
+                seen,
+                seal(bid(1, 3, 7, 900), new Scope.Conditional(seen.revision(0), false)),
+                byMark(1, 4, 7),
+                seal(bid(1, 5, 7, 100), new Scope.Conditional(seen.revision(0), true))));
+    }
+
+    @Test
     void aWithdrawalByMarkHasTheRoomOfAWithdrawalOnlyWhileItsBidStands() {
         count(seal(bid(1, 1, 8)));
         count(seal(bid(2, 2, 7), new Scope.Conditional(0, false)));

@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
 @ParameterizedClass
@@ -274,6 +276,28 @@ class HeldBarsTest {
         assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
         net.msUntil(() -> net.log(1).ledger().decided(inTime).isPresent());
         assertThat(order(inTime)).isEqualTo(missedBoth());
+    }
+
+    @Nested
+    class HeldByAllThroughALongOutage {
+        private List<KeyStatus> statuses = List.of();
+
+        @BeforeEach
+        void play() {
+            net.lose = _ -> true;
+            assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(true);
+            net.runMs(11_000);
+            net.lose = _ -> false;
+            statuses = onceCut(1);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "an urgent order is lost if no quorum votes for it by 10 s after the close",
+                withExceptions = AssertionError.class)
+        void itStillCounts() {
+            assertThat(statuses).containsOnly(KeyStatus.REVOKED);
+        }
     }
 
     @Test

@@ -13,7 +13,11 @@ import gavel.core.host.Table;
 import gavel.core.lane.LaneStore;
 import gavel.core.message.Message;
 import gavel.core.receipt.Sender;
+import gavel.core.recovery.Leave;
+import gavel.core.recovery.Recovery;
+import gavel.core.recovery.Takeover;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Address;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
@@ -143,6 +147,24 @@ final class SmallShard {
     void replaceDisk(int validator) {
         hosts.get(validator).crash();
         start(validator, VirtualHost.emptyDisk(), _ -> {});
+    }
+
+    /** A spare takes the place of a machine that is said to be gone. */
+    void takeOver(int validator) {
+        hosts.get(validator).crash();
+        start(
+                validator,
+                VirtualHost.emptyDisk(),
+                host -> Recovery.takeOver(host, new Leave(Takeover.GONE, Address.LISTED, 0)));
+    }
+
+    /** Gives the act by which this validator later denies all that it has done from now on. */
+    Runnable forgetting(int validator) {
+        NavigableMap<byte[], byte[]> earlier = new TreeMap<>(disks.get(validator));
+        return () -> {
+            hosts.get(validator).crash();
+            start(validator, earlier, _ -> {});
+        };
     }
 
     /** Starts it again on its disk, less these tables. */

@@ -176,15 +176,19 @@ class CommitsTest {
     }
 
     @Test
+    void norIfItHasLapsedForAConditionalWithdrawal() {
+        bench = Bench.underV5();
+        allow(2);
+        assertThat(conditionalChangesOfAFirstBid()).flatMap(this::send).containsExactly("receipt", "receipt");
+
+        assertThat(send(bidOn(1, 4, 5))).containsExactly("too_many_bids");
+    }
+
+    @Test
     void conditionalChangesOpenNoWayPastTheAllowance() {
         allow(2);
-        Sealer.Value first = values(1, 1, 1, 5).getFirst();
-        Scope.Conditional seen = new Scope.Conditional(first.revision().value(), false);
-        Revision next = new Revision(first.revision().value() + 1);
-        Sealer.Value withdrawal = Sealer.Value.withdrawal(ACCOUNT, 0, first.line(), next, Entries.NO_MARK);
-        send(SEALER.seal(List.of(first), random));
-        for (Sealer.Value change : List.of(withdrawal, values(3, 1, 1, 5).getFirst())) {
-            assertThat(send(EARLIER.conditional(change, seen, random))).containsExactly("outdated_entry");
+        for (Entries change : conditionalChangesOfAFirstBid()) {
+            assertThat(send(change)).containsExactly("outdated_entry");
         }
 
         assertThat(send(bidOn(2, 4, 5))).containsExactly("receipt");
@@ -198,6 +202,18 @@ class CommitsTest {
         send(set.commit());
 
         assertThat(send(set.members())).containsExactly("insufficient_funds");
+    }
+
+    /** Sends that bid. Its withdrawal makes the new price lapse. */
+    private List<Entries> conditionalChangesOfAFirstBid() {
+        Sealer.Value first = values(1, 1, 1, 5).getFirst();
+        Scope.Conditional seen = new Scope.Conditional(first.revision().value(), false);
+        Revision next = new Revision(first.revision().value() + 1);
+        Sealer.Value withdrawal = Sealer.Value.withdrawal(ACCOUNT, 0, first.line(), next, Entries.NO_MARK);
+        send(SEALER.seal(List.of(first), random));
+        return List.of(
+                EARLIER.conditional(withdrawal, seen, random),
+                EARLIER.conditional(values(3, 1, 1, 5).getFirst(), seen, random));
     }
 
     private void allow(int bids) {

@@ -2,13 +2,9 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.clock.Times;
 import gavel.node.LocalRoster;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Urls;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,22 +26,20 @@ class CutOffExportTest extends OnFourNodes {
             awaitSuccess(http, Urls.ACCOUNTS);
 
             for (String url : List.of(FIRST_BLOCK, Urls.checkpoint(1), Urls.snapshotPage(1, 0))) {
-                assertThat(get(http, url).body()).as(url).contains("whether this key may still read");
+                assertThat(PlainHttp.get(http, cluster, LocalRoster.EXCHANGE, url)
+                                .body())
+                        .as(url)
+                        .contains("whether this key may still read");
             }
-            assertThat(get(http, Urls.CANCELLATIONS).statusCode()).isEqualTo(200);
+            assertThat(PlainHttp.get(http, cluster, LocalRoster.EXCHANGE, Urls.CANCELLATIONS)
+                            .statusCode())
+                    .isEqualTo(200);
         }
     }
 
     private static void awaitSuccess(HttpClient http, String url) throws InterruptedException {
-        LocalRoster.await(url + " is served", () -> get(http, url).statusCode() == 200);
-    }
-
-    private static HttpResponse<String> get(HttpClient http, String url) {
-        HttpRequest request = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, url))
-                .header(
-                        "authorization",
-                        Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs()).header())
-                .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        LocalRoster.await(
+                url + " is served",
+                () -> PlainHttp.get(http, cluster, LocalRoster.EXCHANGE, url).statusCode() == 200);
     }
 }

@@ -13,6 +13,9 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +26,9 @@ abstract class OnFourNodes {
     static final SecureRandom RANDOM = new SecureRandom();
     static final SigningKey ANNA = SigningKey.generate(RANDOM);
     static final List<Node> nodes = new ArrayList<>();
+
+    /** These validators and the others do not hear each other. */
+    static final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
 
     static Cluster cluster;
     static Network network;
@@ -35,7 +41,11 @@ abstract class OnFourNodes {
         LocalRoster roster = LocalRoster.create(folder, 4, 3, 1);
         cluster = roster.holdCeremony();
         for (int validator = 1; validator <= cluster.size(); validator++) {
-            nodes.add(Node.start(roster.config(validator)));
+            int own = validator;
+            nodes.add(Node.start(
+                    roster.config(own),
+                    UnaryOperator.identity(),
+                    (from, _) -> cutOff.contains(own) == cutOff.contains(from.validator())));
         }
         network = new Network(cluster);
         client = network.client();
@@ -51,6 +61,7 @@ abstract class OnFourNodes {
         network.close();
         nodes.forEach(Node::close);
         nodes.clear();
+        cutOff.clear();
     }
 
     static void enrol(String account, SigningKey key) {

@@ -1,8 +1,14 @@
 package gavel.node.api;
 
+import gavel.client.clock.Times;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Pass;
 import gavel.protocol.file.PinnedTrust;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -20,5 +26,13 @@ final class PlainHttp {
     static URI address(Cluster cluster, int validator, String url) {
         return URI.create("https://127.0.0.1:"
                 + cluster.roster().member(validator).endpoints().getFirst().apiPort() + url);
+    }
+
+    /** Asks the first validator, with this key's pass. */
+    static HttpResponse<String> get(HttpClient http, Cluster cluster, SigningKey key, String url) {
+        HttpRequest request = HttpRequest.newBuilder(address(cluster, 1, url))
+                .header("authorization", Pass.sign(cluster, key, Times.nowNs()).header())
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
     }
 }
