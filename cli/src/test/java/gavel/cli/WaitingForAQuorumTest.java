@@ -30,8 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,31 +169,25 @@ class WaitingForAQuorumTest {
     }
 
     /** Liars can say as much of a settled auction with the same name, and then watch whether anything comes. */
-    @Nested
-    class AfterACancellationThatNoQuorumConfirms {
-        private int exitOfTheReplacedPrice;
-        private int exitOfANewPrice;
-
-        @BeforeEach
-        void placeBoth() {
+    @Test
+    @ExpectedToFail(
+            value = "a row that was replaced in that listing stops its command, on the word of 2q - n",
+            withExceptions = AssertionError.class)
+    void afterACancellationThatNoQuorumConfirmsTheAmountDoesNotDecideWhetherABidIsSent() {
+        try {
             assertThat(player.run(player.home, "bid replace north 50").exit()).isZero();
             player.postpone(Player.LOTS);
-            exitOfTheReplacedPrice = place("100");
-            exitOfANewPrice = place("101");
+        } catch (AssertionError e) {
+            throw new IllegalStateException("the set-up failed", e);
         }
+        int exitOfTheReplacedPrice = placeWhileFewConfirm("100");
 
-        @Test
-        @ExpectedToFail(
-                value = "a row that was replaced in that listing stops its command, on the word of 2q - n",
-                withExceptions = AssertionError.class)
-        void theAmountDoesNotDecideWhetherABidIsSent() {
-            assertThat(exitOfTheReplacedPrice).isEqualTo(exitOfANewPrice);
-        }
+        assertThat(exitOfTheReplacedPrice).isEqualTo(placeWhileFewConfirm("101"));
+    }
 
-        private int place(String amount) {
-            return player.run(player.home, Set.of(Fault.FEW_CONFIRM), List.of("bid", "place", "north", amount))
-                    .exit();
-        }
+    private int placeWhileFewConfirm(String amount) {
+        return player.run(player.home, Set.of(Fault.FEW_CONFIRM), List.of("bid", "place", "north", amount))
+                .exit();
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -278,26 +277,22 @@ class HeldBarsTest {
         assertThat(order(inTime)).isEqualTo(missedBoth());
     }
 
-    @Nested
-    class HeldByAllThroughALongOutage {
-        private List<KeyStatus> statuses = List.of();
-
-        @BeforeEach
-        void play() {
+    @Test
+    @ExpectedToFail(
+            value = "an urgent order is lost if no quorum votes for it by 10 s after the close",
+            withExceptions = AssertionError.class)
+    void oneThatAllHoldCountsHoweverLongTheOutage() {
+        List<KeyStatus> statuses;
+        try {
             net.lose = _ -> true;
             assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(true);
             net.runMs(11_000);
             net.lose = _ -> false;
             statuses = onceCut(1);
+        } catch (AssertionError e) {
+            throw new IllegalStateException("the set-up failed", e);
         }
-
-        @Test
-        @ExpectedToFail(
-                value = "an urgent order is lost if no quorum votes for it by 10 s after the close",
-                withExceptions = AssertionError.class)
-        void itStillCounts() {
-            assertThat(statuses).containsOnly(KeyStatus.REVOKED);
-        }
+        assertThat(statuses).containsOnly(KeyStatus.REVOKED);
     }
 
     @Test
