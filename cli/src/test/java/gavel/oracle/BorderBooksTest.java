@@ -40,6 +40,17 @@ class BorderBooksTest {
     }
 
     @Test
+    void itStaysInDoubtThoughEachOfItsLinesHasALaterWord() {
+        Transcript.check("""
+                other held_commit> set_border north 40
+                main> withdraw north #2
+                main> place north 51
+                other> list
+                exits 3
+                """);
+    }
+
+    @Test
     void oneThatLacksItsCommitTroublesNoOtherBorder() {
         Transcript.check("""
                 main> place north 30

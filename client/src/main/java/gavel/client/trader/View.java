@@ -299,6 +299,7 @@ final class View {
                         && Stream.concat(
                                         line(word.id)
                                                 .firm()
+                                                .filter(_ -> !word.sweeps())
                                                 .filter(firm -> !firm.endsOnlyItsBid() || firm.mark == word.mark)
                                                 .stream(),
                                         present().lines().sweeps(word.id.lot()).filter(Word::isProven))
