@@ -63,7 +63,11 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Scaling out](scale-out.md) | what broke first with many shards, and why cuts are offered and not pushed |
 | [A tree of shards](shard-tree.md) | what grew with the number of shards, and the tree that ended it |
 | [The last receipts](last-receipts.md) | they come with the reports, from any validator |
+| [Turns of orders](turns-of-orders.md) | orders have places and turns by key, and urgent ones rank by date |
+| [One path for orders](one-path-for-orders.md) | a draft is sent as its command would be, proves its height, and is signed once |
+| [Which offer is the newest](unstated-offers.md) | nothing is inferred from a file of lots that says too little |
 | **The process** | |
+| [Charging memory](charging-memory.md) | no request or reply is held uncounted |
 | [Layers, timers and metrics in the core](core-layers.md) | packages that depend one way, one table of timers, and a meter that changes no replay |
 | [The store](store.md) | RocksDB with blob files, behind one writer |
 | [The write-ahead log](write-ahead-log.md) | a ring file of our own replaces RocksDB's log |
@@ -90,6 +94,9 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Warming up](warm-up.md) | practice auctions after each start |
 | [The layout](layout.md) | modules and packages, each with one job |
 | **Clients** | |
+| [One order](one-order.md) | a counter orders a folder's instructions, dates keep their starts, and a change stays with its bid |
+| [Funds on totals](funds-on-totals.md) | funds are judged on totals, with and without each book in doubt |
+| [Placing again](placing-again.md) | what `bid again` may copy from a cancelled listing |
 | [No instruction without the time](no-instruction-without-the-time.md) | a command waits for the validators' time, and seals once |
 | [Lines from the request](lines-from-the-request.md) | the request alone decides a bid's line |
 | [The waiting desk](waiting-desk.md) | the desk waits in memory, in order, tied to what the page showed |
