@@ -1,6 +1,7 @@
 /** The desk after the exchange has stepped in: a postponement, a revoked key and a suspension. */
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
+import type { Route } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
 import { button, change, choice, press, row, see, text, type, withdraw } from "./pages.ts";
@@ -85,12 +86,17 @@ test("a change that meets a postponement is refused, and is given in the new lis
   await change(desk, "north");
   await desk.getByLabel("New amount").fill("1210");
   await desk.route(/\/bids\?/, () => {});
+  // A dialog that has heard of the cancellation sends nothing.
+  const unheard: Route[] = [];
+  await desk.route(/\/overview/, (route) => void unheard.push(route));
   const second = await postpone("late", 2);
   await press(desk, "Replace");
   await see(desk, /^Nothing was sent or stored.*late was cancelled/s);
   assert.deepEqual(await market.standing("hydro", second), []);
 
-  await desk.unrouteAll();
+  await desk.route(/\/overview/, (route) => route.continue());
+  await Promise.all(unheard.map((route) => route.continue()));
+  await desk.unroute(/\/bids\?/);
   await press(desk, "Go to the new listing");
   await change(desk, "north");
   await desk.getByLabel("New amount").fill("1210");

@@ -1,6 +1,7 @@
 /** The desk at a close and after it: the last second, an old folder and an archive. */
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
+import type { Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
@@ -24,16 +25,21 @@ before(async () => {
 afterEach(() => market.endTest());
 after(() => market.close());
 
+/** As if it were given then. A call that says it was held up for so long is refused for that. */
+const sendsAt = (page: Page, time: string) =>
+  page.route("**/send", async (route) => {
+    await page.waitForTimeout(Date.parse(time) - Date.now());
+    const { "gavel-given": _, ...headers } = route.request().headers();
+    await route.continue({ headers });
+  });
+
 test("a refusal at the close stays on the page, and so does a preview that was never sent", async () => {
   const address = await market.desk("hydro");
   const { late, idle } = await beforeClose("brief", 20, async (name, close) => {
     const brief = await market.list(name, close, LOTS);
     const [late, idle] = await Promise.all([market.openAt(brief, address), market.openAt(brief, address)]);
     await Promise.all([type(late, "north", "1500"), type(idle, "south", "1500")]);
-    await late.route("**/send", async (route) => {
-      await late.waitForTimeout(Date.parse(close) - Date.now());
-      await route.continue();
-    });
+    await sendsAt(late, close);
     await press(late, "Seal and send 1 bid");
     return { late, idle };
   });
@@ -49,10 +55,7 @@ test("asking too late for the amount that stands is not said to have a receipt",
     const auction = await market.list(name, close, LOTS);
     await place("hydro", auction, "north", "1500");
     const desk = await market.openAt(auction, address);
-    await desk.route("**/send", async (route) => {
-      await desk.waitForTimeout(Date.parse(close) - Date.now());
-      await route.continue();
-    });
+    await sendsAt(desk, close);
     await change(desk, "north");
     await desk.getByLabel("New amount").fill("1500");
     await press(desk, "Replace");
