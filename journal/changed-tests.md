@@ -500,3 +500,15 @@ Such a vote is in no certificate of a later batch, by [argument B](spares.md#why
 The check now holds a vote to the receipts of its own boot and all earlier ones, and as before to every receipt from before its start. It excuses only a later boot's. The day itself is unchanged, and passes to its end.
 
 A second model read that change. It is **looser after a failure, and no wider than its cause.** A process is still held to every receipt from before its start, and the checks that a later batch ranks later and that one process counts are unchanged.
+
+## For 7.0.0
+
+| test | change | why |
+| --- | --- | --- |
+| `PlantedBugTest`, "a batch firm once the next is certified" | It plays the new scene `LONE_CERTIFICATES`, with the same symptom. | Random days showed it so seldom that a shift in the dice left none among 300. Seed 679 did. The scene shows it on each of five seeds. |
+| `RefusalsTest`, the last revision | After "pending" it asks again for the receipt. | A validator that hears no lane for 160 ms sends its client away, unless a heartbeat falls into that time. The checks of orders shifted the heartbeats. |
+| `close.test.ts`, two cases | The call that is held until the close loses its `Gavel-Given`. | The page did not send that before. A call that is held up for over 5 s is now refused for that reason. |
+| `again.test.ts`, a change that meets a postponement | The page's overview is held back too. | A dialog that has heard of the cancellation now sends nothing. |
+| `Years` | The old day is audited while the next cluster still runs. | An old cluster now asks its successor whether a key may read. That is a real loss of availability. |
+| `LotsFileTest`, `CapacityCommandsTest`, `StaleLotsTest` | They expect the refusals of [the new rule](unstated-offers.md). | They had pinned the guesses. |
+| `OverlapsInOneFolderTest`, the older revision | The newer command reads its file first. | The first form had an order that no two commands can have. |

@@ -217,6 +217,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "claims.removeIf(recorded::reaches);",
                             "claims.removeIf(claim -> claim.number() <= recorded.height());"),
             bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch")
+                    .on(Scene.LONE_CERTIFICATES)
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",

@@ -4,6 +4,7 @@ import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
 import gavel.core.host.Threshold;
+import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
@@ -69,6 +70,8 @@ enum Scene {
     TWO_STARTS,
     /** The batch that records a receipt's stamp never gets a certificate. */
     UNCERTIFIED_RECORD,
+    /** Only a lane's owner has its batches' certificates, and the others close without it. */
+    LONE_CERTIFICATES,
     /** A receipt rests on claims alone, and those who made them lose their disks before they report. */
     FORGOTTEN_CLAIMS,
     /** A disk is replaced between two bids, and its clock set back. */
@@ -127,7 +130,7 @@ enum Scene {
         Size size = switch (this) {
             case REOPENED, RETIRED_FORMS, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND ->
                 new Size(4, 3, 1);
-            case CLOCK_SET_BACK, TWO_STARTS -> FIVE;
+            case CLOCK_SET_BACK, TWO_STARTS, LONE_CERTIFICATES -> FIVE;
             default -> plot.lies().isEmpty() ? new Size(3, 2, 1) : FIVE;
         };
         Scale scale = new Scale(
@@ -181,6 +184,7 @@ enum Scene {
             case CLOCK_SET_BACK -> setClockBack(stage);
             case FALSE_MEMORIES -> recoverEach(stage);
             case IGNORANT_CUT -> cutInIgnorance(stage);
+            case LONE_CERTIFICATES -> certifyAlone(stage);
             case LONE_COMMIT -> commitAlone(stage);
             case RECOMBINED -> recombine(stage);
             case SLOW_SHARES ->
@@ -363,6 +367,26 @@ enum Scene {
                 () -> {
                     stage.bid(1);
                     stage.run(3_000);
+                });
+    }
+
+    private static void certifyAlone(Stage stage) {
+        stage.listPlain(3_000);
+        stage.without(
+                (from, to, message) -> to.peer().validator() != 1
+                        && message instanceof BiddingMessage
+                        && !(from.peer().validator() == 1
+                                && (message instanceof LaneMessage.Tick || message instanceof LaneMessage.AskVotes)),
+                () -> {
+                    // A batch that followed a certificate would record it, and get no vote without it.
+                    stage.without(
+                            (_, to, message) -> to.peer().validator() == 1 && message instanceof LaneMessage,
+                            () -> IntStream.of(1, 1).forEach(stage::bid));
+                    stage.run(1_000);
+                    stage.without(
+                            (from, to, _) ->
+                                    from.peer().validator() == 1 || to.peer().validator() == 1,
+                            () -> stage.run(5_000));
                 });
     }
 
