@@ -16,3 +16,14 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 - With 21 validators and two shards on eight shared cores, 110 rows had their result after 180 s. On six cores a day with no faults took 45 s, and three auctions together had no result in 2 minutes.
   By reading, `Closing` and `CutMaker` retry at a fixed rate, which starved cores cannot keep up with.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
+
+## From the testers of 7.0.0
+
+None of these has been reproduced.
+
+- `hand-over` ends the log without checking that the old validators reach the heir's API ports, and cannot finish until they do. After two handovers with the middle cluster retired, the first may refuse the exchange's reads.
+- Repeating `curtail` after a handover says that no auction is listed, which invites a second refund by `credit`.
+- The audit chain and the calendar's marks can be read by other users under umask 022.
+- A connected reader can wait about 10 s on a validator that lags. Uncertified batches of killed lanes may count against their owner for a whole auction.
+- Drafts that are sent again with other signatures are each kept, uncharged. `AwardsCertifier` does not scale with the heap. The desk's waiting instructions are bounded by rows, and not by bytes.
+- The simulator signs no `AtLeast` order, and drafts no set whose member sweeps its lot.
