@@ -148,6 +148,29 @@ class RollLiarsTest {
     }
 
     @Test
+    void oneBusyValidatorInAnOutageDoesNotHaveTheOthersAskedWithoutAPause() {
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                asked.fail(503, "busy");
+            } else {
+                var _ = asked.channel()
+                        .eventLoop()
+                        .schedule(() -> asked.send(503, new byte[0], true), 10, TimeUnit.MILLISECONDS);
+            }
+        };
+        long beganNs = System.nanoTime();
+
+        client.rolls()
+                .schedule()
+                .completeOnTimeout(Optional.empty(), 4, TimeUnit.SECONDS)
+                .join();
+
+        int questions = servers.heard.size();
+        long waits = (System.nanoTime() - beganNs) / PATIENCE.toNanos();
+        assertThat((long) questions).isLessThanOrEqualTo((SIZE - QUORUM + 1) * (1 + waits));
+    }
+
+    @Test
     void anExtractForAnotherQuestionOrWithTooFewVotesIsPassedOver() {
         servers.script = asked -> asked.reply(
                 switch (asked.turn()) {

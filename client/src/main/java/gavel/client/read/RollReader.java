@@ -334,10 +334,12 @@ public final class RollReader {
             isSlow |= isBusy;
             again.add(link.validator());
             var _ = isBusy ? failed.remove(link.validator()) : failed.add(link.validator());
-            if ((++ended == wanted && !isBusy) || result.isDone()) {
+            ended++;
+            if (result.isDone() || failed.size() == order.size()) {
                 widen();
-            } else if (!isBusy && dialled < order.size()) {
-                widenBy(1);
+            } else if (!isBusy && wanted < order.size()) {
+                // Only a first question follows at once. A second waits for the timer, or refusals would set the pace.
+                widenBy(Math.min(ended == wanted ? failed.size() : 1, order.size() - wanted));
             }
         }
     }
