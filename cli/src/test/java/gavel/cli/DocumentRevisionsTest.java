@@ -80,6 +80,20 @@ class DocumentRevisionsTest {
     }
 
     @Test
+    void aRevisionThatStandsIsNotRejectedForALaterOneOfWhichNothingWasSent() {
+        byte[] first = document(1, "day", START, MIDDLE, "1 400 5").getBytes(StandardCharsets.UTF_8);
+        begin(DAY, document(1, "day", START, MIDDLE, "1 400 5"));
+        begin(DAY, document(2, "day", START, MIDDLE, "1 10 500")).abandon(Optional.of("no funds"));
+        Submission repeat = new Submission(account, "bids.xml", folder.resolve("ack.xml"));
+        repeat.read(first);
+        assertThatThrownBy(() -> repeat.begin(DAY, true)).hasMessageContaining("revision 2");
+
+        assertThat(repeat.abandon(Optional.of("it is outdated")))
+                .as("a rejection, while its bids stand")
+                .isFalse();
+    }
+
+    @Test
     void anAcknowledgementAnswersTheSender() {
         String agent =
                 "<sender_MarketParticipant.mRID codingScheme=\"A10\">7080005051231</sender_MarketParticipant.mRID>"

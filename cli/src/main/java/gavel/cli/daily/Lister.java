@@ -142,7 +142,7 @@ final class Lister {
             long pauseNs = setup.timetable().pace(AFTER_A_REFUSAL, 4).toNanos();
             refused.put(file, new Refused(modified, System.nanoTime() + pauseNs));
         }
-        log.tell(subject, answer.orThrow().strip().replaceAll("\\R", " "));
+        log.tell(subject, (answer.orThrow() + answer.err()).strip().replaceAll("\\R", " "));
         log.mended(day.name());
         return true;
     }

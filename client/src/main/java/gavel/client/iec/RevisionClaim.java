@@ -24,7 +24,7 @@ final class RevisionClaim {
     private final String bids;
     private final String attempt = "-" + UUID.randomUUID();
     private @Nullable Given claimed;
-    private boolean isOutdated;
+    private boolean isReplaced;
 
     /** Empty until it is known. */
     private String listing = "";
@@ -43,9 +43,9 @@ final class RevisionClaim {
                 .toArray(String[]::new));
     }
 
-    /** Whether another attempt may have sent these very bids to this listing, and no later revision is known. */
+    /** Whether another attempt may have sent these very bids to this listing, and none a later revision. */
     boolean isRepeat() {
-        return !isOutdated
+        return !isReplaced
                 && others("")
                         .anyMatch(it -> it.revision() == revision
                                 && it.bids().equals(bids)
@@ -93,19 +93,19 @@ final class RevisionClaim {
                 .filter(it -> it.isFor(own.auction(), deliveries))
                 .toList();
         int latest = known.stream().map(Given::revision).reduce(0, Math::max);
-        isOutdated = latest > revision;
-        if (isOutdated) {
-            throw document.refusal(
-                    "it is revision %d, and this folder has been given revision %d".formatted(revision, latest));
-        }
         List<Given> sent = known.stream()
                 .filter(it -> !it.bids().equals(Revisions.NO_BIDS))
                 .toList();
+        int latestSent = sent.stream().map(Given::revision).reduce(0, Math::max);
+        isReplaced = latestSent > revision;
+        if (latest > revision) {
+            throw document.refusal(
+                    "it is revision %d, and this folder has been given revision %d".formatted(revision, latest));
+        }
         if (sent.stream().anyMatch(it -> it.revision() == revision && !it.bids().equals(bids))) {
             throw document.refusal(
                     "this folder has sent other bids as revision " + revision + ": raise its revisionNumber");
         }
-        int latestSent = sent.stream().map(Given::revision).reduce(0, Math::max);
         if (latestSent > 0 && latestSent < revision && !replaces) {
             throw document.refusal(
                     "it replaces revision " + latestSent + ", so it must be set as a book, with 'gavel bid set'");
