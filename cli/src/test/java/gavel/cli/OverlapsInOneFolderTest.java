@@ -19,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two instructions of one folder wait for a quorum together, and then go on in the unlucky order. */
 class OverlapsInOneFolderTest extends Market {
@@ -27,9 +26,6 @@ class OverlapsInOneFolderTest extends Market {
     private static final String END = "2099-03-02T00:00Z";
 
     @Test
-    @ExpectedToFail(
-            value = "a border's book leaves no word on the lines that it has not seen",
-            withExceptions = AssertionError.class)
     void aBordersBookEndsItsFoldersEarlierBidThatStillWaited() throws IOException {
         enrol("border");
         ok(
