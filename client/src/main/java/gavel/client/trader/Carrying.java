@@ -84,7 +84,7 @@ final class Carrying {
                         && !view.isBarred(rows.getFirst()))
                 .flatMap(rows -> rows.getFirst().isInAPart()
                         ? rows.stream()
-                                .filter(row -> wouldEnd(row, view.line(row.id)))
+                                .filter(row -> linesOf(row).anyMatch(line -> wouldEnd(row, line)))
                                 .map(row -> row.id)
                         : Stream.concat(
                                 rows.stream().filter(row -> !row.isWithdrawal()).map(row -> row.id),
@@ -93,6 +93,10 @@ final class Carrying {
                                         .map(LineView::id)))
                 .map(LineId::lot)
                 .sorted();
+    }
+
+    private Stream<LineView> linesOf(Word row) {
+        return row.sweeps() ? view.on(row.id.lot()).stream() : Stream.of(view.line(row.id));
     }
 
     /** A copy is no instruction, so it counts as the bid that waited. */

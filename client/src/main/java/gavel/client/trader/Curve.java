@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * swept. Any part of that is harmless, and each bid keeps its rank.
  *
  * @param changed the bids that the request found on numbered lines
- * @param shown the lot's bids as it found them
+ * @param shown the lot's bids as it found them, without any that wait since a postponement
  */
 record Curve(String lot, List<Word> changed, Map<LineId, Word> shown) {
     /** Each change of a longer curve would use up too much of the account's allowance. */
@@ -32,7 +32,7 @@ record Curve(String lot, List<Word> changed, Map<LineId, Word> shown) {
                 changed,
                 view.on(lot).stream()
                         .flatMap(line -> line.top().stream())
-                        .filter(top -> !top.isWithdrawal())
+                        .filter(top -> view.counts(top) && !top.isWithdrawal())
                         .collect(Collectors.toMap(top -> top.id, top -> top)));
     }
 
