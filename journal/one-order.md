@@ -60,8 +60,8 @@ A border's book needed a sweep that counts with its commit, so edition V7 lets a
 ## What it costs
 
 - An instruction takes about ten more system calls, and waits up to 5 s behind a paused one.
-- A change by reference, by description or from the page takes an entry for each other bid on its lot and one more, and up to two more round trips before its answer. That does not hold for a line that follows from a reference.
-- Such a change ends an earlier instruction for its lot that has yet to arrive, a colleague's change of another step included. Its sender is told if it is still waiting.
+- A change by reference, by description or from the page takes an entry for each other bid on its lot and one more, and up to three more round trips before its answer. That does not hold for a line that follows from a reference.
+- Such a change ends an earlier instruction for its lot that has yet to arrive, a colleague's change of another step included. Its sender is told if it is still waiting, unless it is direct. One that [lands meanwhile](bugs/change-undoes-a-colleagues.md) is kept.
 - A border's book takes up to one more entry for each lot.
 - A program that is killed while its stopwatch gains can leave a date up to 20 s ahead, where it was 1 s.
 

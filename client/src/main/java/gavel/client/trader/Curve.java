@@ -52,20 +52,36 @@ record Curve(String lot, List<Word> changed, Map<LineId, Word> shown) {
                 .distinct()
                 .sorted(Comparator.comparing(LineId::line))
                 .map(view::line)
-                .filter(line -> !isSettled(line, date))
-                .flatMap(line -> meant(line, timing, hasMoved).stream())
-                .map(bid -> new Draft(
-                        bid.id,
-                        date,
-                        bid.name(),
-                        bid.amount,
-                        bid.deposit,
-                        view.references().of(bid),
-                        timing.arrival().origin(),
-                        Scope.LINE,
-                        Optional.of(bid)))
+                .flatMap(line -> (isSettled(line, date) ? keptRank(view, line, date) : meant(line, timing, hasMoved))
+                        .map(bid -> stating(view, timing, line.id(), bid, date)).stream())
                 .toList();
         return steps.isEmpty() ? List.of(sweep(view, timing)) : steps.size() > MOST_STEPS ? List.of() : steps;
+    }
+
+    /**
+     * Another machine's change of another step can land, and be confirmed, just before this one's entries cover it. A read after those
+     * shows each such word, which is then stated above them.
+     *
+     * @param stated all that {@link #next} gave, once sealed, each with the word that it stated again
+     */
+    List<Draft> buried(View view, Timing timing, Map<Word, Optional<Word>> stated) {
+        Revision date = timing.revision();
+        if (!view.isOpen() || hasMoved(view, date)) {
+            return List.of();
+        }
+        return view.on(lot).stream()
+                .flatMap(line -> line.top().filter(stated::containsKey).stream()
+                        .flatMap(top -> line.all().stream()
+                                .filter(word -> view.counts(word) && !word.hasFailed() && !stated.containsKey(word))
+                                .findFirst()
+                                .filter(word ->
+                                        word.isProven() && !word.isOwn() && !word.isInSet() && !isFrom(date, word))
+                                .filter(word -> word.isWithdrawal() ? !top.isWithdrawal() : word.amount.isPresent())
+                                .filter(word -> stated.getOrDefault(top, Optional.empty()).stream()
+                                        .allMatch(old -> word.precedence.overrides(old.precedence)))
+                                .map(word -> stating(view, timing, line.id(), word, date.above(date.value())))
+                                .stream()))
+                .toList();
     }
 
     /** Whether the change is known to have met another bid, and nothing has put that right. */
@@ -98,6 +114,29 @@ record Curve(String lot, List<Word> changed, Map<LineId, Word> shown) {
                 || last.filter(word -> timing.orderOf(word) != Timing.Order.EARLIER)
                         .isPresent();
         return (holds ? last : Optional.ofNullable(shown.get(line.id()))).filter(word -> !word.isWithdrawal());
+    }
+
+    /** A later word may repeat the bid, which would rank anew if the sweep ended it in between. */
+    private static Optional<Word> keptRank(View view, LineView line, Revision date) {
+        return line.all().stream()
+                .filter(word -> view.counts(word) && word.isProven() && word.precedence.revision() <= date.value())
+                .findFirst()
+                .filter(word -> !isFrom(date, word) && !word.isWithdrawal() && word.amount.isPresent())
+                .filter(_ -> line.possibleBid().isPresent());
+    }
+
+    private static Draft stating(View view, Timing timing, LineId id, Word word, Revision date) {
+        Optional<Word> bid = Optional.of(word).filter(it -> !it.isWithdrawal());
+        return new Draft(
+                id,
+                date,
+                bid.map(Word::name).orElse(Entries.NO_MARK),
+                bid.flatMap(it -> it.amount),
+                bid.map(it -> it.deposit).orElse(Money.ZERO),
+                bid.map(view.references()::of).orElse(""),
+                timing.arrival().origin(),
+                Scope.LINE,
+                bid);
     }
 
     /** A sweep withdraws its own line too, so it takes one that has no bid to keep. */

@@ -4,10 +4,13 @@ import gavel.client.trader.Survey.Depth;
 import gavel.client.trader.Survey.Reading;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,7 +33,8 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
         Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, Survey.BRIEF);
-        Optional<String> doubt = reading.doubt().or(this::keepCurves);
+        Map<Word, Optional<Word>> stated = new HashMap<>();
+        Optional<String> doubt = reading.doubt().or(() -> keepCurves(stated));
         Set<String> lots = lots();
         Outcome outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
         // Another thread's later word may be on its way. Its receipt settles this one too.
@@ -42,18 +46,24 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
             }
             outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
         }
+        if (doubt.isEmpty() && !stated.isEmpty()) {
+            var _ = Survey.awaitOnAnyLine(startRead(), patience);
+            List<Word> buried = store((curve, view) -> curve.buried(view, stored.timing(), stated), new HashMap<>());
+            auction.sender.send(buried, Progress.NONE, patience);
+            var _ = auction.trader.stores.flush();
+        }
         return outcome;
     }
 
     /** Says so if an earlier book may yet take the change to another bid. */
-    private Optional<String> keepCurves() {
+    private Optional<String> keepCurves(Map<Word, Optional<Word>> stated) {
         List<Curve> curves = stored.planned().curves();
         if (curves.isEmpty()) {
             return Optional.empty();
         }
         boolean isSilent = false;
         for (int round = 0; round < ROUNDS; round++) {
-            List<Word> words = storeNext(curves);
+            List<Word> words = store((curve, view) -> curve.next(view, stored.timing()), stated);
             auction.sender.send(words, Progress.NONE, patience);
             List<Word> lacking = auction.look(
                     _ -> words.stream().filter(word -> !word.isProven()).toList());
@@ -71,15 +81,20 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
                 : Optional.empty();
     }
 
-    private List<Word> storeNext(List<Curve> curves) {
+    /** @param originals takes the new words, each with the one that it states again */
+    private List<Word> store(BiFunction<Curve, View, List<Draft>> due, Map<Word, Optional<Word>> originals) {
         return auction.store.write(() -> {
             Unsealed unsealed = auction.store.unsealed(auction);
             unsealed.seal();
             View view = auction.view();
-            List<Word> words = unsealed.add(curves.stream()
-                    .flatMap(curve -> curve.next(view, stored.timing()).stream())
-                    .toList());
+            List<Draft> drafts = stored.planned().curves().stream()
+                    .flatMap(curve -> due.apply(curve, view).stream())
+                    .toList();
+            List<Word> words = unsealed.add(drafts);
             unsealed.seal();
+            for (int i = 0; i < words.size(); i++) {
+                originals.put(words.get(i), drafts.get(i).original());
+            }
             return words;
         });
     }
