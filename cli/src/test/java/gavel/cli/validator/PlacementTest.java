@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The traders and the exchange keep the cluster file of the ceremony throughout. */
 @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -183,6 +184,16 @@ class PlacementTest {
         admin.start(configs(1)[0]);
 
         assertThat(admin.ok("exchange ready" + CLUSTER)).contains("4 of 4 validators are ready");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it tries to open the running process's store", withExceptions = AssertionError.class)
+    void genesisCanBeRepeatedWhileTheNewShardAwaitsItsOrder() throws Exception {
+        drawUp("two", "--shards 2 --addresses " + machines(1), "anna,1\n");
+        accept("two");
+        begin(1);
+
+        assertThat(admin.ok("validator genesis @" + configs(1)[0])).contains("Nothing to do");
     }
 
     @Test
