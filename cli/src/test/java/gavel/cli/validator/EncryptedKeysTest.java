@@ -140,6 +140,48 @@ class EncryptedKeysTest {
                 .hasSameTextualContentAs(folder.resolve("plain/identity.json"));
     }
 
+    @Test
+    void anEncryptedShareBesideAPlainIdentityDoesNotComeBackPlain() throws IOException {
+        Path share = shareOfACeremony();
+        admin.ok("key encrypt " + share + " --passphrase-file @other");
+        give("other");
+        admin.ok("validator backup @1/a/validator-0.json --out @backup --passphrase-file @right");
+        System.clearProperty(Passphrases.PROPERTY);
+
+        admin.ok("validator restore @backup --keys @restored --passphrase-file @right");
+
+        assertThat(folder.resolve("restored").resolve(share.getFileName()))
+                .content()
+                .contains("gavel-encrypted");
+    }
+
+    @Test
+    void aRestoreUnderAnotherPassphraseThanTheFoldersAddsNothing() throws IOException {
+        Path share = shareOfACeremony();
+        admin.ok("validator backup @1/a/validator-0.json --out @backup --passphrase-file @right");
+        admin.ok("key encrypt @1/a/keys --passphrase-file @right");
+        Files.delete(share);
+        String restore = "validator restore @backup --keys @1/a/keys --passphrase-file @right";
+
+        give("other");
+        assertThat(admin.gavel(restore).exit()).isEqualTo(2);
+        assertThat(share).doesNotExist();
+
+        give("right");
+        admin.ok(restore);
+        assertThat(admin.ok("key decrypt @1/a/keys")).hasLineCount(2);
+    }
+
+    private Path shareOfACeremony() throws IOException {
+        List<String> members = List.of("a", "b");
+        members.forEach(name -> admin.init(1, name, 1, ""));
+        String exchange = admin.ok("exchange create-key @exchange.key").strip();
+        admin.holdCeremony(1, members, "--name grid --threshold 2 --exchange " + exchange);
+        try (var shares = Files.newDirectoryStream(folder.resolve("1/a/keys"), "share-*.json")) {
+            return shares.iterator().next();
+        }
+    }
+
     private void give(String file) {
         System.setProperty(Passphrases.PROPERTY, folder.resolve(file).toString());
     }

@@ -4,6 +4,7 @@ import gavel.protocol.file.Drafts;
 import gavel.protocol.file.Encrypted;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Json;
+import gavel.protocol.file.Passphrases;
 import gavel.protocol.file.Vault;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +32,9 @@ public record KeyBackup(byte[] salt, byte[] sealed) {
         boolean plain = KeyFolder.exists(folder)
                 ? !KeyFolder.isEncrypted(folder)
                 : content.plain().orElse(false);
-        return Vault.offering(Optional.of(passphrase).filter(_ -> !plain), () -> restore(folder, content));
+        // Or it could open the folder with one passphrase, and add to it under another.
+        boolean lends = !plain && Passphrases.given().isEmpty();
+        return Vault.offering(Optional.of(passphrase).filter(_ -> lends), () -> restore(folder, content));
     }
 
     private static List<KeyFolder.Share> restore(Path folder, Content content) {
@@ -44,6 +47,8 @@ public record KeyBackup(byte[] salt, byte[] sealed) {
                 .equals(content.identity().signing().publicKey())) {
             throw new IllegalArgumentException(folder + " holds another identity; restore into an empty folder");
         }
+        // Those that it holds must open first, since a plain identity shows no wrong passphrase.
+        var _ = keys.shares();
         for (KeyFolder.Share share : content.shares()) {
             // Shard 0 had its genesis in the ceremony, so an empty data folder there can only be a lost one.
             keys.markGenesis(share.cluster().cluster(), 0);

@@ -70,8 +70,19 @@ public final class KeyFolder {
         return Presence.exists(path.resolve(IDENTITY_FILE));
     }
 
+    /** Whether any key is. A ceremony that was given a passphrase leaves an encrypted share beside a plain identity. */
     public static boolean isEncrypted(Path path) {
-        return Vault.isEncrypted(path.resolve(IDENTITY_FILE));
+        return Vault.isEncrypted(path.resolve(IDENTITY_FILE))
+                || shareFiles(path).stream().anyMatch(Vault::isEncrypted);
+    }
+
+    private static List<Path> shareFiles(Path path) {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(file -> String.valueOf(file.getFileName()).matches("share-.*\\.json"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static KeyFolder open(Path path) {
@@ -129,15 +140,11 @@ public final class KeyFolder {
      * could hold a wrong one that nobody finds until it is needed.
      */
     public List<Share> shares() {
-        try (Stream<Path> files = Files.list(path)) {
-            return files.filter(file -> String.valueOf(file.getFileName()).matches("share-.*\\.json"))
-                    .map(this::readOwn)
-                    .sorted(Comparator.comparingInt(
-                            share -> share.cluster().roster().epoch()))
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return shareFiles(path).stream()
+                .map(this::readOwn)
+                .sorted(Comparator.comparingInt(
+                        share -> share.cluster().roster().epoch()))
+                .toList();
     }
 
     void add(Share share) {

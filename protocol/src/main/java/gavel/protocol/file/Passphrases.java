@@ -23,7 +23,7 @@ public final class Passphrases {
     private Passphrases() {}
 
     /** The one that this process was started with. */
-    static Optional<String> given() {
+    public static Optional<String> given() {
         return Optional.ofNullable(System.getProperty(PROPERTY, System.getenv(VARIABLE)))
                 .filter(file -> !file.isEmpty())
                 .map(file -> BY_FILE.computeIfAbsent(file, _ -> in(Path.of(file))));
