@@ -55,7 +55,11 @@ class FirmTest {
         player = new Player(
                 venue, "hydro", 1_500, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
         player.postpone(LOTS);
-        desk = new Served(
+        desk = serve();
+    }
+
+    private Served serve() {
+        return new Served(
                 "desk", "--cluster", new ClusterFolder(venue.path("cluster")).clusterFile(), "--account", player.home);
     }
 
@@ -205,6 +209,26 @@ class FirmTest {
     }
 
     @Test
+    void aDeskThatStartsInAnOutageKeepsACallForAnAuctionThatItHasYetToHearOf() {
+        var _ = add("bert", "trade");
+        desk.close();
+        player.postpone(LOTS);
+        String route = auction("send");
+
+        CompletableFuture<Reply> waiting = player.during(Set.of(Fault.OUTAGE), () -> {
+            desk = serve();
+            String token = tokenOf("bert");
+            var sent = CompletableFuture.supplyAsync(
+                    () -> call(token, route, Map.of("kind", "place", "rows", List.of(row("north", 10)))),
+                    Thread::startVirtualThread);
+            awaitLogged("bert");
+            return sent;
+        });
+
+        assertThat(waiting.join().status()).isEqualTo(200);
+    }
+
+    @Test
     void aRemovedUsersBookIsNotCommitted() {
         assertThat(send(owner(), "book", "north", 10).status()).isEqualTo(200);
         List<Map<String, String>> rows = List.of(row("south", 300), row("east", 300));
@@ -318,6 +342,10 @@ class FirmTest {
     private String add(String name, String right, String... more) {
         var _ = firm(Stream.concat(Stream.of("add", name, "--right", right), Stream.of(more))
                 .toArray(String[]::new));
+        return tokenOf(name);
+    }
+
+    private String tokenOf(String name) {
         return call(owner(), "/api/firm", "").body().findValuesAsText("address").stream()
                 .map(address -> URI.create(address).getFragment())
                 .filter(token -> token.startsWith(name))

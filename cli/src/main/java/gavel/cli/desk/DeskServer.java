@@ -242,7 +242,13 @@ final class DeskServer implements AutoCloseable {
                             return instruction.persist(
                                     earlier,
                                     patience,
-                                    () -> body.attempt().make(desk.get().bids(auction), request, job, instruction));
+                                    () -> body.attempt()
+                                            .make(
+                                                    NotSent.unlessRead(
+                                                            () -> desk.get().bids(auction)),
+                                                    request,
+                                                    job,
+                                                    instruction));
                         };
                         return body.form()
                                 .document()
@@ -266,7 +272,12 @@ final class DeskServer implements AutoCloseable {
             return CompletableFuture.allOf();
         }
         CompletableFuture<?> earlier = place.get().fill(body.form());
-        desk.left(auction).ifPresent(left -> instruction.dropAfter(left, "the auction has closed"));
+        instruction
+                .persist(
+                        CompletableFuture.allOf(),
+                        ChronoUnit.FOREVER.getDuration(),
+                        () -> NotSent.unlessRead(() -> desk.left(auction)))
+                .ifPresent(left -> instruction.dropAfter(left, "the auction has closed"));
         return earlier;
     }
 
