@@ -111,7 +111,8 @@ class ReleaseMaker {
     }
 
     private static void bid(Administrator admin, String auction) {
-        for (String command : List.of("bid send @bids.csv", "bid withdraw b", "bid replace c 30")) {
+        for (String command :
+                List.of("bid send @bids.csv", "bid withdraw north --line 2", "bid replace south 30 --line 1")) {
             admin.ok(command + " --auction " + auction + ReleasesTest.ANNA);
         }
     }
