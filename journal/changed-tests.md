@@ -509,6 +509,9 @@ A second model read that change. It is **looser after a failure, and no wider th
 | `RefusalsTest`, the last revision | After "pending" it asks again for the receipt. | A validator that hears no lane for 160 ms sends its client away, unless a heartbeat falls into that time. The checks of orders shifted the heartbeats. |
 | `close.test.ts`, two cases | The call that is held until the close loses its `Gavel-Given`. | The page did not send that before. A call that is held up for over 5 s is now refused for that reason. |
 | `again.test.ts`, a change that meets a postponement | The page's overview is held back too. | A dialog that has heard of the cancellation now sends nothing. |
+| `MarketTest`, a whole day | It expects two more rows, and one more replaced bid. | A withdrawal by reference now states the lot's other bid again. The money is the same. |
+| the oracle's `Curves`, and one case of `WrongBidTest` | A named change may end earlier instructions on its lot. | **That is looser,** as an independent model tester found. It is the open bug of `BesideAChangeTest`. |
+| `ReleaseMaker` | It names its two changes by lot and line. | The fixture then has the rows of every earlier release, so `ReleasesTest` is unchanged. |
 | `Years` | The old day is audited while the next cluster still runs. | An old cluster now asks its successor whether a key may read. That is a real loss of availability. |
 | `LotsFileTest`, `CapacityCommandsTest`, `StaleLotsTest` | They expect the refusals of [the new rule](unstated-offers.md). | They had pinned the guesses. |
 | `OverlapsInOneFolderTest`, the older revision | The newer command reads its file first. | The first form had an order that no two commands can have. |
