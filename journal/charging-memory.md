@@ -42,3 +42,28 @@ The same search found that a request with a header of 7 KB took about 20 KB and 
 ## Still uncharged
 
 The value that a reader's thread builds before it encodes, such as a run of blocks or pages. Each of about a dozen threads holds one at a time. The caches of encoded listings and results hold eight of each.
+
+## What all of 7.0.0's checks cost
+
+3b236a9b and 5da10719 ran in turn on one machine of 32 cores without AVX-512.
+
+| `benchmarks/whole-day.sh --scale 0.15 --seconds 25 --validators 7 --seed 4117` | 6.0.0 | 7.0.0 |
+| --- | --- | --- |
+| CPU per bid, µs | 662; 655 | 694; 648; 660 |
+| rush wait, ms | 227; 224 | 233; 255; 234 |
+| time to results, ms | 501; 472 | 458; 452; 472 |
+| missed bids | 0; 0 | 0; 0; 0 |
+| stolen processor time, s | 23; 19 | 42; 30; 19 |
+
+6.0.0's first run reached the benchmark's limit of 120 s, where the others took 115 to 117, and gave no figures. The rush wait was higher in all three of 7.0.0's runs, by 6 to 31 ms.
+
+| `benchmarks/book-speed.sh 7000 3 3`, each run's median in ms | 6.0.0 | 7.0.0 |
+| --- | --- | --- |
+| a cold `bid place` | 782; 750; 757 | 860; 851; 783 |
+| a book from Java | 1,659; 1,035; 993 | 1,053; 1,075; 1,026 |
+| a book from the command line | 2,919; 3,627; 3,767 | 3,493; 3,628; 3,511 |
+| Python's `set_book` | 943; 1,025; 899 | 939; 1,032; 958 |
+| Python's put of one row | 42; 40; 46 | 46; 38; 32 |
+| stolen processor time, s | 95; 6; 5 | 26; 30; 9 |
+
+A cold command may be up to a tenth slower. A change by reference, which now states its lot's other bids again, was not timed.
