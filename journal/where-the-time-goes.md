@@ -317,3 +317,9 @@ The bare calm and silent rows are each release's first run. The limit for the re
 - **Long waits for awards remain with 7 silent:** 2.3 s once, and 11 s on the last day, a few seconds after the silent validators had returned. Tracing was off.
 - **Rows that wait for idle cores were kept without a measured gain,** because these figures were taken with them. [The close](the-close.md#the-slowest-survivor) has the trial.
 - The restart at the close was not played on separate machines, and neither was a spare that has practised. The budget was spent.
+
+## The eleventh question
+
+A real day on which 3 validators restarted at -47 s and 7 were killed at -2 s missed 46,644 timely bids with 6.0.0. No counter separated the ways in which a slow cluster makes more work.
+Which of the clients' paths send the packets of the last seconds, and in which methods do warm and restarted validators spend them? One machine has no tunnels, and cannot hold 40,000 traders beside 21 validators.
+That takes one such day and one calm day, on 69 machines, with every request counted by its cause and three validators profiled.
