@@ -7,6 +7,7 @@ import gavel.client.Futures;
 import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.client.policy.ReadPace.Why;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Trail;
 import gavel.protocol.Move;
@@ -45,8 +46,6 @@ public final class Inquiry<T> {
 
     public static final Duration PATIENCE = Duration.ofMillis(600);
 
-    private static final Duration NOTICE_WITHIN = Duration.ofMillis(400);
-    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
     private static final Duration LONGEST = Duration.ofMillis(Limits.LONGEST_WAIT_MS + 5_000);
 
     /** Validators that disagree are usually a block of the log apart, and agree a moment later. */
@@ -99,13 +98,24 @@ public final class Inquiry<T> {
     private boolean makingDo;
     private boolean polling;
     private boolean hasProof;
-    private Optional<Backoff> backoff = Optional.empty();
     private Optional<Digest> awaited = Optional.empty();
     private long startNs;
     private long lateFromNs = Long.MAX_VALUE;
     private int atOnce = 1;
     private Round round = new Round(0);
     private Timer timer = Timer.NONE;
+
+    /** Present while the next requests wait for their turn. */
+    private Optional<Timer> turn = Optional.empty();
+
+    /** Whether that turn is to follow a pause. */
+    private boolean wasBusy;
+
+    private int pauses;
+    private int failures;
+    private int slowWaits;
+    private int silences;
+    private Optional<Integer> first = Optional.empty();
     private String trouble = "none answered in time";
 
     /** Each validator is asked at most once in a round, and counted only in that round. */
@@ -191,8 +201,13 @@ public final class Inquiry<T> {
     public Inquiry<T> awaitingResult(Digest auction, long closeNs) {
         awaited = Optional.of(auction);
         lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
-        backoff = Optional.of(new Backoff(links));
         return patiently();
+    }
+
+    /** Asks this validator first. */
+    public Inquiry<T> beginningWith(int validator) {
+        first = Optional.of(validator);
+        return this;
     }
 
     /** Asks nobody for so long. */
@@ -253,11 +268,16 @@ public final class Inquiry<T> {
         round = new Round(round.number + 1);
         round.moves = links.moves();
         round.unasked.addAll(links.preference());
-        advance();
+        first.filter(round.unasked::remove).ifPresent(round.unasked::addFirst);
+        advance(true);
     }
 
-    private void advance() {
+    private void advance(boolean hasTurn) {
         timer.cancel();
+        if (hasTurn || result.isDone()) {
+            turn.ifPresent(Timer::cancel);
+            turn = Optional.empty();
+        }
         if (result.isDone()) {
             trail.end(call.path(), PATIENCE.toMillis());
             return;
@@ -277,13 +297,11 @@ public final class Inquiry<T> {
                 SlowLine.seen();
             }
         }
-        // A refusal needs its witnesses at once.
-        long pauseNs = refusing > 0 ? 0 : backoff.map(Backoff::leftNs).orElse(0L);
-        if (pauseNs > 0 && !links.isClosed()) {
-            timer = links.loop().after(pauseNs, this::advance);
-            return;
-        }
         while (round.flying.size() - round.overdue + arriving < wanted && !round.unasked.isEmpty()) {
+            if (!hasTurn && !links.isClosed()) {
+                awaitTurn();
+                return;
+            }
             ask(round, round.unasked.removeFirst());
         }
         boolean stale = System.nanoTime() - round.freshNs > LONGEST.toNanos();
@@ -314,14 +332,32 @@ public final class Inquiry<T> {
                         && (round.heard - round.withoutQuorum < overlap || stale || round.number == ROUNDS))) {
             result.completeExceptionally(new ClusterException(false, failure()));
         } else if (hopeless) {
-            timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
+            // An order that races a close must find the quorum as soon as it is back.
+            timer = links.reads().further(Why.AGAIN, polling && awaited.isEmpty() ? 0 : pauses++, this::nextRound);
         } else {
-            Duration patience = links.routes().isSlow() ? PATIENCE.multipliedBy(4) : PATIENCE;
-            timer = links.loop().after((polling ? POLL.plus(patience) : patience).toNanos(), () -> {
-                round.overdue = round.flying.size() - round.inHand.size();
-                widenIfLate();
-                advance();
-            });
+            timer = polling ? links.loop().after(POLL.toNanos(), this::awaitAnswers) : patience();
+        }
+    }
+
+    private void awaitAnswers() {
+        timer = patience();
+    }
+
+    private Timer patience() {
+        return links.reads().further(Why.SLOW, polling ? 0 : slowWaits, () -> {
+            slowWaits++;
+            round.overdue = round.flying.size() - round.inHand.size();
+            widenIfLate();
+            advance(true);
+        });
+    }
+
+    private void awaitTurn() {
+        if (turn.isEmpty()) {
+            turn = Optional.of(links.reads().further(wasBusy ? Why.AGAIN : Why.ENDED, wasBusy ? pauses++ : 0, () -> {
+                wasBusy = false;
+                advance(true);
+            }));
         }
     }
 
@@ -332,9 +368,12 @@ public final class Inquiry<T> {
 
     private void widenIfLate() {
         if (links.wallNs() - (hasProof || !links.routes().isSlow() ? 0 : LATER_IF_SLOW.toNanos()) >= lateFromNs) {
-            atOnce = Math.min(
-                    atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
+            atOnce = Math.min(atOnce + 1, expendable() + 1);
         }
+    }
+
+    private int expendable() {
+        return client.cluster().size() - client.cluster().quorum();
     }
 
     private void ask(Round asked, int validator) {
@@ -356,7 +395,8 @@ public final class Inquiry<T> {
                 .exceptionally(error -> () -> {
                     trouble = "validator " + validator + ": "
                             + Futures.cause(error).getMessage();
-                    backoff.ifPresent(Backoff::onFailure);
+                    // All traders wait for a result at once, and would dial a cluster that is down without a pause.
+                    wasBusy |= awaited.isPresent() && ++failures > expendable();
                 })
                 .thenAcceptAsync(
                         count -> {
@@ -368,7 +408,7 @@ public final class Inquiry<T> {
                             asked.noticed.remove(validator);
                             asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
-                                advance();
+                                advance(false);
                             }
                         },
                         links.loop());
@@ -376,20 +416,21 @@ public final class Inquiry<T> {
 
     /**
      * It goes on listening to a silent one, which may only be busy, and asks no more once any has given notice. A slow cluster is
-     * no excuse, since silent validators are what makes it slow.
+     * no excuse, since silent validators are what makes it slow. But a crowd's handshakes would take the opening's processors.
      */
     private void awaitNotice(Round asked, int validator) {
         asked.unnoticed.add(validator);
-        var _ = links.loop().after(NOTICE_WITHIN.toNanos(), () -> {
-            boolean othersMayBeSilent =
-                    asked.overdue < client.cluster().size() - client.cluster().quorum();
+        boolean wouldDial =
+                links.isOpen(validator) && asked.unasked.stream().limit(1).noneMatch(links::isOpen);
+        int earlier = wouldDial ? Math.max(silences, Why.NO_NOTICE.steadyTries) : silences;
+        var _ = links.reads().further(Why.NO_NOTICE, earlier, () -> {
             if (asked.unnoticed.remove(validator)
                     && asked.equals(round)
-                    && othersMayBeSilent
+                    && asked.overdue < expendable()
                     && asked.noticed.isEmpty()) {
+                silences = earlier + 1;
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
-                backoff.ifPresent(Backoff::onFailure);
-                advance();
+                advance(true);
             }
         });
     }
@@ -436,6 +477,12 @@ public final class Inquiry<T> {
             return () -> {
                 asked.archived++;
                 trouble = reply.problem();
+            };
+        }
+        if (reply.isBusy() && !reply.withoutQuorum()) {
+            return () -> {
+                trouble = "validator " + validator + ": " + reply.problem();
+                wasBusy = true;
             };
         }
         if (reply.blamesRequest()) {

@@ -1,5 +1,6 @@
 package gavel.client.net;
 
+import gavel.client.policy.ReadPace;
 import gavel.client.policy.Redials;
 import gavel.client.policy.Routes;
 import gavel.client.policy.SilenceWatch;
@@ -41,6 +42,7 @@ public final class Links implements Transport {
     private final Routes routes;
     private final Upkeep upkeep;
     private final Redials redials;
+    private final ReadPace reads = new ReadPace(this);
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Address> dialled = new HashMap<>();
     private final BitSet unreached = new BitSet();
@@ -91,6 +93,15 @@ public final class Links implements Transport {
 
     public Routes routes() {
         return routes;
+    }
+
+    public ReadPace reads() {
+        return reads;
+    }
+
+    /** Whether a request to this validator would need no handshake. */
+    public boolean isOpen(int validator) {
+        return links.containsKey(validator) && links.get(validator).isOpen();
     }
 
     /** How many it has written, pings aside. Any thread may ask for this and the next two. */

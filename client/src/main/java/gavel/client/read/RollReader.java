@@ -2,6 +2,7 @@ package gavel.client.read;
 
 import gavel.client.Client;
 import gavel.client.Reader;
+import gavel.client.ask.Inquiry;
 import gavel.client.clock.ClockReading.Sample;
 import gavel.client.clock.Moment;
 import gavel.client.net.Call;
@@ -9,6 +10,7 @@ import gavel.client.net.Identity;
 import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.client.policy.ReadPace.Why;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Trail;
 import gavel.crypto.sign.SigningKey;
@@ -28,8 +30,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -41,21 +45,6 @@ import java.util.concurrent.CompletableFuture;
  * explain a refusal or an outage. Thread-safe.
  */
 public final class RollReader {
-    /** A handshake's two round trips. It asks only the first that opens, so a further dial adds nothing to the roll calls. */
-    private static final Duration DIAL_PATIENCE = Duration.ofMillis(150);
-
-    /** A roll call, or the notice that one is under way. */
-    private static final Duration PATIENCE = Duration.ofMillis(250);
-
-    /** So many are tried at that pace while none gives a sign of life. With a third of them gone, they are seldom all gone. Further dials go at half that pace. */
-    private static final int TRIED_SOON = 4;
-
-    /**
-     * Once one has said that it is at work. If the cluster or the line is slow, more questions would only slow it further, so this
-     * doubles twice. A liar gains as long by seeming busy.
-     */
-    private static final Duration BUSY_PATIENCE = Duration.ofMillis(600);
-
     /** When it gives up, once some validator has said that it cannot make a roll. */
     private static final Duration LONGEST_IN_AN_OUTAGE = Duration.ofSeconds(3);
 
@@ -63,9 +52,6 @@ public final class RollReader {
 
     /** While the whole cluster is short of time before a close, a crowd that turned to quorums would keep it so. */
     private static final Duration LONGEST_IN_A_RUSH = Duration.ofSeconds(25);
-
-    /** The first wait for a validator that is at work during an opening, when no bid depends on the answer. It doubles once. */
-    private static final Duration OPENING_PATIENCE = Duration.ofSeconds(3);
 
     /** After that it asks nobody for twice as long as it has tried, and at least this, or every read in an outage would wait twice. */
     private static final Duration REST = Duration.ofSeconds(5);
@@ -179,7 +165,11 @@ public final class RollReader {
         private final CompletableFuture<Optional<Answer>> result = new CompletableFuture<>();
         private final long beganNs = System.nanoTime();
         private final Trail trail = Trail.begin();
-        private List<Integer> order = List.of();
+
+        /** If a quorum works, one of so many is in it. */
+        private final int most = cluster.size() - cluster.quorum() + 1;
+
+        private final Set<Integer> chosen = new HashSet<>();
         private final List<Integer> asked = new ArrayList<>();
 
         /** Those whose dialling has ended, either way, and that have not been asked. */
@@ -188,11 +178,12 @@ public final class RollReader {
         /** Those whose calls have come to nothing. They are asked again once all have had a turn, since one may never answer. */
         private final Queue<Integer> again = new ArrayDeque<>(0);
 
-        private int dialled;
+        private int dialling;
+
+        /** How many more it is to ask. It asks only the first that open, so a further dial adds nothing to the roll calls. */
         private int wanted;
-        private int ended;
-        private int slowWaits;
-        private int openingWaits;
+
+        private final Map<Why, Integer> tries = new EnumMap<>(Why.class);
 
         /** Those that are in no position to make a roll, or lie. A busy one is not among them. */
         private final Set<Integer> failed = new HashSet<>(0);
@@ -210,61 +201,100 @@ public final class RollReader {
             if (beganNs - restUntilNs < 0) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
-            links.loop().execute(() -> {
-                // If a quorum works, one of so many is in it.
-                order = links.preference().subList(0, cluster.size() - cluster.quorum() + 1);
-                widen();
-            });
+            links.loop().execute(this::widen);
             return result;
         }
 
-        /** Asks one more, or as many more as have failed. */
         private void widen() {
-            widenBy(Math.max(1, failed.size()));
+            if (!isOver()) {
+                if (dialling + ready.size() > wanted || dial()) {
+                    wanted++;
+                }
+                askTheReady();
+            }
         }
 
-        private void widenBy(int more) {
-            wanted = Math.min(wanted + more, Math.max(order.size(), dialled) + again.size());
-            dialUpTo(wanted);
-        }
-
-        private void dialUpTo(int count) {
-            timer.cancel();
+        private boolean isOver() {
             long triedNs = System.nanoTime() - beganNs;
-            if (result.isDone()) {
-                trail.end("a roll", BUSY_PATIENCE.toMillis());
-                return;
-            } else if (failed.size() == order.size()
-                    || links.isClosed()
-                    || triedNs >= longest().toNanos()) {
+            if (!result.isDone()
+                    && (failed.size() == most
+                            || links.isClosed()
+                            || triedNs >= longest().toNanos())) {
                 trail.end("a roll in vain", 0);
                 restUntilNs = System.nanoTime() + Math.max(REST.toNanos(), 2 * triedNs);
                 result.complete(Optional.empty());
-                return;
             }
-            for (; dialled < count && (dialled < order.size() || !again.isEmpty()); dialled++) {
-                Link link = links.to(dialled < order.size() ? order.get(dialled) : again.remove());
-                trail.note("dial", link.validator());
+            if (result.isDone()) {
+                timer.cancel();
+                trail.end("a roll", Inquiry.PATIENCE.toMillis());
+            }
+            return result.isDone();
+        }
+
+        /** It chooses only now, so as to take a connection that another read has opened meanwhile. Says whether any was left. */
+        private boolean dial() {
+            Optional<Integer> next = chosen.size() < most
+                    ? links.preference().stream()
+                            .filter(it -> !chosen.contains(it))
+                            .findFirst()
+                    : Optional.ofNullable(again.poll());
+            next.ifPresent(validator -> {
+                Link link = links.to(validator);
+                chosen.add(validator);
+                dialling++;
+                trail.note("dial", validator);
                 var _ = link.tried().thenRun(() -> {
+                    dialling--;
                     ready.add(link);
-                    if (asked.size() < wanted && !result.isDone()) {
+                    if (wanted > 0 && !result.isDone()) {
                         askTheReady();
                     }
                 });
-            }
-            askTheReady();
+            });
+            return next.isPresent();
         }
 
         private void askTheReady() {
-            while (asked.size() < wanted && !ready.isEmpty()) {
+            for (; wanted > 0 && !ready.isEmpty(); wanted--) {
                 ask(ready.remove());
             }
+            awaitTurn();
+        }
+
+        private void awaitTurn() {
+            Why why = wanted > 0
+                    ? Why.NO_HANDSHAKE
+                    : isBusyWithAnOpening() ? Why.OPENING : isSlow ? Why.SLOW : Why.NO_WORD;
             timer.cancel();
-            if (asked.size() == wanted) {
-                timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessSlow);
+            timer = links.reads().further(why, tries.getOrDefault(why, 0), () -> {
+                tries.merge(why, 1, Integer::sum);
+                onTurn();
+            });
+        }
+
+        private void onTurn() {
+            boolean isArriving = links.isReceivingFromAny(asked);
+            if (isOver()) {
+                return;
+            } else if (wanted > 0) {
+                var _ = dial();
+                awaitTurn();
+            } else if (isArriving
+                    && holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
+                            .isPresent()) {
+                timer = links.loop().after(LONGEST.toNanos(), this::widen);
+            } else if (isArriving && !isSlow) {
+                onSlow();
             } else {
-                int doublings = links.routes().isSlow() ? 3 : dialled < TRIED_SOON ? 0 : 1;
-                timer = links.loop().after(DIAL_PATIENCE.toNanos() << doublings, () -> dialUpTo(dialled + 1));
+                widen();
+            }
+        }
+
+        /** Only the first such sign counts, so a liar gains one longer gap. */
+        private void onSlow() {
+            if (!isSlow && !result.isDone()) {
+                isSlow = true;
+                awaitTurn();
             }
         }
 
@@ -290,22 +320,6 @@ public final class RollReader {
             return !failed.isEmpty() && !isSlow ? LONGEST_IN_AN_OUTAGE : LONGEST;
         }
 
-        private void widenUnlessSlow() {
-            boolean isArriving = links.isReceivingFromAny(asked);
-            if (isArriving
-                    && holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
-                            .isPresent()) {
-                timer = links.loop().after(LONGEST.toNanos(), this::widen);
-            } else if (isBusyWithAnOpening()) {
-                timer = links.loop().after(OPENING_PATIENCE.toNanos() << Math.min(openingWaits++, 1), this::widen);
-            } else if (isSlow || links.routes().isSlow() || isArriving || asked.size() >= TRIED_SOON) {
-                long waitNs = BUSY_PATIENCE.toNanos() << Math.min(slowWaits++, 2);
-                timer = links.loop().after(waitNs - PATIENCE.toNanos(), this::widen);
-            } else {
-                widen();
-            }
-        }
-
         private void ask(Link link) {
             int validator = link.validator();
             asked.add(validator);
@@ -313,7 +327,7 @@ public final class RollReader {
             Moment began = Moment.now();
             RollQuestion question = question(validator, holder);
             CompletableFuture<Reply> answer =
-                    link.call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), _ -> isSlow = true);
+                    link.call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), _ -> onSlow());
             var _ = answer.thenComposeAsync(reply -> {
                         long answeredNs = System.nanoTime();
                         return verify(shard, question, reply).thenAccept(extract -> {
@@ -331,15 +345,15 @@ public final class RollReader {
                     && answer.resultNow().isBusy()
                     && !answer.resultNow().withoutQuorum();
             trail.note(isBusy ? "busy" : "ended", link.validator());
-            isSlow |= isBusy;
             again.add(link.validator());
             var _ = isBusy ? failed.remove(link.validator()) : failed.add(link.validator());
-            ended++;
-            if (result.isDone() || failed.size() == order.size()) {
-                widen();
-            } else if (!isBusy && wanted < order.size()) {
-                // Only a first question follows at once. A second waits for the timer, or refusals would set the pace.
-                widenBy(Math.min(ended == wanted ? failed.size() : 1, order.size() - wanted));
+            if (isOver()) {
+                return;
+            } else if (isBusy) {
+                onSlow();
+            } else if (chosen.size() < most || dialling + ready.size() > wanted) {
+                // Only a first question follows at once. A second waits for its turn, or refusals would set the pace.
+                var _ = links.reads().further(Why.ENDED, 0, this::widen);
             }
         }
     }
