@@ -12,6 +12,7 @@ import gavel.client.read.RollReader;
 import gavel.client.read.Watch;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
@@ -279,11 +280,61 @@ class RollLiarsTest {
     @Test
     void aPageSoonLeavesAValidatorThatFallsSilentAtAClose() throws Exception {
         Schedule schedule = closingNow();
-        servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
-        try (Watch _ = watch()) {
+        servers.script = asked -> {
+            if (asked.path().equals(Urls.WATCH)) {
+                push(asked, extract(question(asked), 0, schedule, now(0)));
+            } else if (asked.turn() > 0) {
+                asked.reply(new Replies.Wins(Optional.empty()));
+            }
+        };
+        try (Watch watch = watch()) {
             kept.take();
-            servers.forgetConnections(false);
             assertThat(kept.poll(10, TimeUnit.SECONDS)).isNotNull();
+            assertThat(watch.witness())
+                    .isPresent()
+                    .isNotEqualTo(Optional.of(servers.heard.element().validator()));
+        }
+    }
+
+    @Test
+    void aPageThatLosesItsValidatorAtACloseMakesOneLongPollAndWatchesAgainOnceThereIsAResult() throws Exception {
+        Schedule schedule = closingNow();
+        CompletableFuture<Asked> poll = new CompletableFuture<>();
+        servers.script = asked -> {
+            if (asked.path().equals(Urls.WATCH)) {
+                push(asked, extract(question(asked), 0, schedule, now(0)));
+            } else {
+                asked.notice();
+                poll.complete(asked);
+            }
+        };
+        try (Watch watch = watch()) {
+            kept.take();
+            servers.stop(watch.witness().orElseThrow());
+            poll.join();
+            assertThat(kept.poll(2, TimeUnit.SECONDS)).isNull();
+            assertThat(servers.heard)
+                    .filteredOn(it -> it.path().equals(Urls.WATCH))
+                    .hasSize(1);
+
+            poll.join().reply(new Replies.Wins(Optional.empty()));
+            kept.take();
+            assertThat(watch.witness()).contains(poll.join().validator());
+        }
+    }
+
+    @Test
+    void aProgramThatLosesItsValidatorBeforeACloseAsksNothingUntilAfterIt() throws Exception {
+        long closeNs = Times.nowNs() + Duration.ofSeconds(3).toNanos();
+        AuctionInfo closing = new AuctionInfo(AUCTION, "day", closeNs, 1, Stage.OPEN, Optional.empty());
+        Schedule schedule = new Schedule(0, List.of(closing), Optional.empty());
+        servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
+        try (Watch watch = watch(false)) {
+            kept.take();
+            servers.stop(watch.witness().orElseThrow());
+
+            assertThat(kept.take().throughNs()).isGreaterThan(closeNs);
+            assertThat(servers.heard).extracting(Asked::path).containsExactly(Urls.WATCH, Urls.WATCH);
         }
     }
 
@@ -340,7 +391,11 @@ class RollLiarsTest {
     }
 
     private Watch watch() {
-        return new Watch(client, 0, true, new Watch.Keeper() {
+        return watch(true);
+    }
+
+    private Watch watch(boolean prompt) {
+        return new Watch(client, 0, prompt, new Watch.Keeper() {
                     @Override
                     public RollReader.Holder holder() {
                         return new RollReader.Holder("anna", KEY, List.of(), 1);

@@ -24,8 +24,8 @@ public final class ReadPace {
         AGAIN(200, 2),
         /** Validators are at work, or may be. */
         SLOW(600, 1),
-        /** A watch has lost its validator, as all who watched there may have. */
-        UNWATCHED(1_000, 1),
+        /** A watch has lost its validator, and has itself chosen a random moment to begin anew. No bid waits for it. */
+        UNWATCHED(0, 1),
         /** Validators are at work during an opening, when no bid depends on the answer. */
         OPENING(3_000, 1);
 

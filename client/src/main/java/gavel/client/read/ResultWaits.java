@@ -76,7 +76,20 @@ public final class ResultWaits {
                                                         proved, isProved(proved, auction.id(), account, shard))
                                                 .wins()))
                         .awaitingResult(auction.id(), auction.closeNs())
-                        .after(turnAfterTheClose(auction))
+                        .after(turnAfterTheClose(client, auction))
+                        .proven());
+    }
+
+    /** The validator that first says that there is a result. That is only its word. */
+    static CompletableFuture<Integer> bearer(
+            Client client, AuctionInfo auction, RollReader.Holder holder, int shard, int first) {
+        return client.withPass(
+                Call.get(Urls.wins(auction.id(), holder.account()) + WAIT),
+                holder.key(),
+                call -> new Inquiry<>(client, shard, call, (validator, reply) -> Reader.verified(validator, reply.ok()))
+                        .beginningWith(first)
+                        .awaitingResult(auction.id(), auction.closeNs())
+                        .after(turnAfterTheClose(client, auction))
                         .proven());
     }
 
@@ -84,7 +97,7 @@ public final class ResultWaits {
      * Every trader asks at the close, while the last receipts and the cut are on their way. An auction with many lots has many
      * traders and no result so soon, so there each waits a random while.
      */
-    private Duration turnAfterTheClose(AuctionInfo auction) {
+    private static Duration turnAfterTheClose(Client client, AuctionInfo auction) {
         long lastNs = Math.min(auction.lots() * TURNS_PER_LOT.toNanos(), LAST_TURN.toNanos());
         long leftNs = auction.closeNs() - client.clock().guessNs();
         return Duration.ofNanos(

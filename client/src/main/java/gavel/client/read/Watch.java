@@ -1,6 +1,7 @@
 package gavel.client.read;
 
 import gavel.client.Client;
+import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.clock.Moment;
 import gavel.client.net.Call;
@@ -8,20 +9,28 @@ import gavel.client.net.Link;
 import gavel.client.net.Links;
 import gavel.client.net.Loop;
 import gavel.client.net.Reply;
-import gavel.client.policy.Probe;
+import gavel.client.policy.ReadPace.Why;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.Hush;
 import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first extract from each validator follows the question, and so gives the time. The stopwatch carries that on, and shows how
  * old each later one is. So a liar can delay a view, and cannot hide that it does.
+ *
+ * <p>Few pushes come around a close, and a validator's death sends all its watchers elsewhere at once. So no watch begins anew then. A
+ * page waits for the result with one long poll, and goes on with whoever brings it.
  */
 public final class Watch implements AutoCloseable {
     /** A program leaves a validator once its pushes are so much older than they should be. Under load they give way to bids. */
@@ -42,8 +54,9 @@ public final class Watch implements AutoCloseable {
     private static final Duration LATE = Duration.ofSeconds(5);
 
     private static final Duration LOOK = Duration.ofSeconds(5);
-    /** So long after a close, or up to twice that, a page makes sure of its validator. The last receipts have come by then. */
-    private static final Duration AFTER_A_CLOSE = Duration.ofMillis(400);
+
+    /** A program that lost its validator at a close asks anew from so long after it, within the time between two pushes. */
+    private static final Duration AFTER_A_CLOSE = Duration.ofSeconds(4);
 
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(32);
     private static final Duration LONGEST_PROMPT_PAUSE = Duration.ofSeconds(8);
@@ -87,6 +100,12 @@ public final class Watch implements AutoCloseable {
     private @Nullable Feed feed;
     private Duration pause = Duration.ZERO;
 
+    /** A page's wait for each result, which gives the validator that had it. */
+    private final Map<Digest, CompletableFuture<Integer>> results = new HashMap<>();
+
+    /** Those of the last push, from whichever validator. */
+    private volatile List<AuctionInfo> unended = List.of();
+
     private volatile Optional<Pushed> verified = Optional.empty();
     private volatile Optional<Pushed> kept = Optional.empty();
     private volatile OptionalLong wholeNs = OptionalLong.empty();
@@ -103,9 +122,13 @@ public final class Watch implements AutoCloseable {
     }
 
     public Watch start() {
-        var _ = CompletableFuture.supplyAsync(keeper::holder, Thread::startVirtualThread)
-                .whenCompleteAsync((holder, _) -> begin(holder), loop);
+        start(Optional.empty());
         return this;
+    }
+
+    private void start(Optional<Integer> at) {
+        var _ = CompletableFuture.supplyAsync(keeper::holder, Thread::startVirtualThread)
+                .whenCompleteAsync((holder, _) -> begin(holder, at), loop);
     }
 
     /** The last extract, if the keeper has taken it whole and the next is not overdue. */
@@ -140,10 +163,13 @@ public final class Watch implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        loop.execute(() -> Optional.ofNullable(feed).ifPresent(Feed::leave));
+        loop.execute(() -> {
+            Optional.ofNullable(feed).ifPresent(Feed::leave);
+            results.values().forEach(wait -> wait.cancel(false));
+        });
     }
 
-    private void begin(RollReader.@Nullable Holder holder) {
+    private void begin(RollReader.@Nullable Holder holder, Optional<Integer> at) {
         if (holder != null && client.cluster().shardOf(holder.account()) != shard) {
             shard = client.cluster().shardOf(holder.account());
             links = client.links(shard);
@@ -151,8 +177,8 @@ public final class Watch implements AutoCloseable {
         }
         if (closed || links.isClosed()) {
             return;
-        } else if (holder == null || links.routes().isSlow()) {
-            beginLater();
+        } else if (holder == null || (at.isEmpty() && links.routes().isSlow())) {
+            beginLater(this::beginUnlessClosing);
             return;
         }
         // A client that has left so many may have left only honest ones in a bad moment.
@@ -163,20 +189,67 @@ public final class Watch implements AutoCloseable {
                 var _ = client.placements().lookAgain();
             }
         }
-        int validator = links.preference().stream()
-                .filter(it -> !left.contains(it))
-                .findFirst()
+        int validator = at.or(() -> links.preference().stream()
+                        .filter(it -> !left.contains(it))
+                        .findFirst())
                 .orElseThrow();
         feed = new Feed(validator, holder);
         feed.open();
     }
 
     /** Every watcher of a validator may have lost it at once. */
-    private void beginLater() {
+    private void beginLater(Runnable begin) {
         pause = Duration.ofNanos(Math.clamp(
                 2 * pause.toNanos(), PROMPT.toNanos(), (prompt ? LONGEST_PROMPT_PAUSE : LONGEST_PAUSE).toNanos()));
         var _ = loop.after(links.random().nextLong(pause.toNanos()), () -> {
-            var _ = start();
+            var _ = links.reads().further(Why.UNWATCHED, 0, begin);
+        });
+    }
+
+    private void beginUnlessClosing() {
+        Optional<AuctionInfo> closing = closing(prompt ? Hush.ALL : Hush.PROGRAMS);
+        long leftNs = closing.map(it -> it.closeNs() + AFTER_A_CLOSE.toNanos() - links.wallNs())
+                .orElse(0L);
+        if (prompt && closing.isPresent() && feed != null && !closed) {
+            var _ = result(closing.get(), feed)
+                    .whenCompleteAsync((bearer, _) -> beginLater(() -> start(Optional.ofNullable(bearer))), loop);
+        } else if (!prompt && leftNs > 0) {
+            var _ = loop.after(leftNs + links.random().nextLong(Limits.PUSH.toNanos()), () -> start(Optional.empty()));
+        } else {
+            start(Optional.empty());
+        }
+    }
+
+    private boolean isUnended(Digest auction) {
+        return unended.stream().anyMatch(it -> it.id().equals(auction));
+    }
+
+    /** An auction in its hush, unless this watch has heard of its result. */
+    private Optional<AuctionInfo> closing(Hush hush) {
+        return unended.stream()
+                .filter(it -> hush.covers(it.closeNs(), links.wallNs()))
+                .filter(it ->
+                        !results.containsKey(it.id()) || !results.get(it.id()).isDone())
+                .min(Comparator.comparingLong(AuctionInfo::closeNs));
+    }
+
+    /** It asks the last feed's validator first, and leaves the feed unless that one brings the result. */
+    private CompletableFuture<Integer> result(AuctionInfo auction, Feed last) {
+        return results.computeIfAbsent(auction.id(), _ -> {
+            long leftNs = auction.closeNs() - links.wallNs();
+            CompletableFuture<Boolean> close = new CompletableFuture<>();
+            var _ = loop.after(leftNs, () -> close.complete(true));
+            CompletableFuture<Integer> bearer = Futures.then(
+                            close, _ -> ResultWaits.bearer(client, auction, last.holder, last.shard, last.validator))
+                    .orTimeout(leftNs + Hush.LONGEST_AFTER.toNanos(), TimeUnit.NANOSECONDS);
+            var _ = bearer.whenCompleteAsync(
+                    (validator, _) -> {
+                        if (feed != null && isUnended(auction.id()) && !Objects.equals(validator, feed.validator)) {
+                            feed.leave(() -> start(Optional.ofNullable(validator)));
+                        }
+                    },
+                    loop);
+            return bearer;
         });
     }
 
@@ -221,8 +294,7 @@ public final class Watch implements AutoCloseable {
 
         private void look() {
             Moment now = Moment.now();
-            OptionalLong untilCloseNs = untilHushedCloseNs(now);
-            boolean isHushed = untilCloseNs.isPresent();
+            boolean isHushed = unended.stream().anyMatch(it -> Hush.PROGRAMS.covers(it.closeNs(), links.wallNs()));
             if (!prompt && isHushed) {
                 hushedNs = now.stopwatchNs();
             }
@@ -234,31 +306,14 @@ public final class Watch implements AutoCloseable {
             if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
-                long nextNs = LOOK.toNanos();
-                if (prompt && isHushed && untilCloseNs.getAsLong() > 0) {
-                    long afterNs = links.random().nextLong(AFTER_A_CLOSE.toNanos(), 2 * AFTER_A_CLOSE.toNanos());
-                    nextNs = untilCloseNs.getAsLong() < nextNs ? untilCloseNs.getAsLong() + afterNs : nextNs;
-                } else if (prompt && isHushed) {
-                    // Few pushes come now, and the one that shows the settlement cannot be had later.
-                    Probe.start(
-                            links.routes(),
-                            validator,
-                            () -> !over
-                                    && !links.isClosed()
-                                    && now.until(Moment.now()).compareTo(LOOK) < 0,
-                            this::leave);
+                List.copyOf(results.keySet()).stream()
+                        .filter(id -> !isUnended(id))
+                        .forEach(id -> results.remove(id).cancel(false));
+                if (prompt) {
+                    var _ = closing(Hush.ALL).map(auction -> result(auction, this));
                 }
-                var _ = loop.after(nextNs, this::look);
+                var _ = loop.after(LOOK.toNanos(), this::look);
             }
-        }
-
-        /** It is negative after the close, and empty outside a hush. */
-        private OptionalLong untilHushedCloseNs(Moment now) {
-            return verified.stream()
-                    .flatMapToLong(push -> push.extract().schedule().auctions().stream()
-                            .filter(it -> !it.hasEnded() && Hush.PROGRAMS.covers(it.closeNs(), push.timeNs(now)))
-                            .mapToLong(it -> it.closeNs() - push.timeNs(now)))
-                    .min();
         }
 
         private void onReply(Reply reply) {
@@ -270,7 +325,10 @@ public final class Watch implements AutoCloseable {
             checked = checked.thenRunAsync(() -> check(reply, came), Thread::startVirtualThread);
             var _ = checked.whenCompleteAsync(
                     (_, failure) -> {
-                        if (failure != null || !reply.isPart()) {
+                        if (reply.withoutQuorum() && !reply.ok()) {
+                            // A page is to show an outage at once, which takes a second validator's word.
+                            leave(() -> start(Optional.empty()));
+                        } else if (failure != null || !reply.isPart()) {
                             leave();
                         } else if (asked.until(came).compareTo(LATE) > 0) {
                             pause = Duration.ZERO;
@@ -304,6 +362,9 @@ public final class Watch implements AutoCloseable {
                     new Pushed(validator, extract, came.minus(Duration.ofNanos(came.stopwatchNs() - ownNs))));
             Optional<Pushed> pushed = verified;
             hasPushed = true;
+            unended = extract.schedule().auctions().stream()
+                    .filter(it -> !it.hasEnded())
+                    .toList();
             Kept taken = closed ? Kept.PART : keeper.keep(extract, moved);
             if (taken == Kept.TOO_LITTLE) {
                 kept = Optional.empty();
@@ -317,6 +378,10 @@ public final class Watch implements AutoCloseable {
         }
 
         void leave() {
+            leave(Watch.this::beginUnlessClosing);
+        }
+
+        void leave(Runnable begin) {
             if (!over) {
                 over = true;
                 left.add(validator);
@@ -327,7 +392,7 @@ public final class Watch implements AutoCloseable {
                 }
                 link.submit(Call.post(Urls.UNWATCH, question.nonce().bytes()), _ -> {}, _ -> {}, _ -> {});
                 if (!closed) {
-                    beginLater();
+                    beginLater(begin);
                 }
             }
         }
