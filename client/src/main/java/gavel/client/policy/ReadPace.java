@@ -18,7 +18,7 @@ public final class ReadPace {
         NO_HANDSHAKE(150, 3),
         /** A validator has neither answered a question, nor said that it is at work. */
         NO_WORD(250, 3),
-        /** The same for a wait for a result. All traders wait at once, and each has about five connections. */
+        /** Either of those after a close. All traders wait at once, and each has about five connections. */
         NO_NOTICE(400, 4),
         /** Validators were busy or disagreed. */
         AGAIN(200, 2),

@@ -262,14 +262,20 @@ public final class RollReader {
         }
 
         private void awaitTurn() {
-            Why why = wanted > 0
-                    ? Why.NO_HANDSHAKE
-                    : isBusyWithAnOpening() ? Why.OPENING : isSlow ? Why.SLOW : Why.NO_WORD;
+            Why why = why();
             timer.cancel();
             timer = links.reads().further(why, tries.getOrDefault(why, 0), () -> {
                 tries.merge(why, 1, Integer::sum);
                 onTurn();
             });
+        }
+
+        /** No bid depends on the answer during an opening, and all who ask for their awards do so at once. */
+        private Why why() {
+            if (isAroundAClose() && unsettled.stream().allMatch(it -> it.closeNs() < links.wallNs())) {
+                return wanted == 0 && isBusyWithAClose() ? Why.OPENING : Why.NO_NOTICE;
+            }
+            return wanted > 0 ? Why.NO_HANDSHAKE : isSlow ? Why.SLOW : Why.NO_WORD;
         }
 
         private void onTurn() {
@@ -305,10 +311,6 @@ public final class RollReader {
 
         private boolean isAroundAClose() {
             return unsettled.stream().anyMatch(it -> Hush.PROGRAMS.covers(it.closeNs(), links.wallNs()));
-        }
-
-        private boolean isBusyWithAnOpening() {
-            return isBusyWithAClose() && unsettled.stream().allMatch(it -> it.closeNs() < links.wallNs());
         }
 
         private Duration longest() {

@@ -13,10 +13,12 @@ import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** One process's answer to each asker of a call, and the tree over them. It never changes, so any thread may read it. */
@@ -38,14 +40,13 @@ final class Roll {
         this.chains = chains;
         this.answers = new ArrayList<>(askers.size());
 
+        Map<Digest, Chains.Reach> reaches = new HashMap<>();
+        Function<Own.Holding, List<EntryChain>> chainsUpToHeights = holding -> reaches.computeIfAbsent(
+                        holding.cursor().auction(), auction -> chainsOf(holding).upTo(heights.in(auction)))
+                .of(holding.keys().all());
         List<Digest> leaves = new ArrayList<>(askers.size());
         for (int i = 0; i < askers.size(); i++) {
-            answers.add(ledgerSays
-                    .get(i)
-                    .map(own -> own.with(holding -> chainsOf(holding)
-                            .upTo(
-                                    heights.in(holding.cursor().auction()),
-                                    holding.keys().all()))));
+            answers.add(ledgerSays.get(i).map(own -> own.with(chainsUpToHeights)));
             leaves.add(askers.get(i).leaf(answers.getLast()));
         }
         this.tree = MerkleTree.of(leaves);

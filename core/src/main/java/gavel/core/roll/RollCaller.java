@@ -53,6 +53,7 @@ final class RollCaller {
     private Optional<Clerk.Basis> basis = Optional.empty();
     private boolean isPush;
     private int rounds;
+    private int lateRounds;
     private long roundNs;
     private boolean rolling;
     private boolean counting;
@@ -119,7 +120,11 @@ final class RollCaller {
                 advance();
             });
         }
-        self.host().after(Timer.ROLL_ROUND.duration(), () -> recall(round));
+        // Signers that are slow to answer have no time for more rounds.
+        self.host().after(Timer.ROLL_ROUND.duration().multipliedBy(1L << lateRounds), () -> {
+            lateRounds += rounds == round ? 1 : 0;
+            recall(round);
+        });
     }
 
     private void recall(int after) {
