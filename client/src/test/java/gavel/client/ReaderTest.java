@@ -26,9 +26,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -262,6 +264,23 @@ class ReaderTest extends OnScriptedCluster {
         Thread.sleep(3_500);
         wins.cancel(false);
         assertThat(servers.validatorsAsked()).hasSizeBetween(1, 2);
+    }
+
+    @Test
+    void ofTwoPollsThatBothHadNoticesOnlyOneIsRenewed() throws InterruptedException {
+        BlockingQueue<ScriptedCluster.Asked> polls = new LinkedBlockingQueue<>();
+        servers.script = polls::add;
+        AuctionInfo closed = new AuctionInfo(TRUE.id(), "day", Times.nowNs(), 1, Stage.CLOSED, Optional.empty());
+        var wins = reader.wins(closed, "ann");
+        List<ScriptedCluster.Asked> both = List.of(polls.take(), polls.take());
+        both.forEach(ScriptedCluster.Asked::notice);
+        Thread.sleep(500);
+        polls.clear();
+
+        both.getLast().send(204, new byte[0]);
+
+        assertThat(polls.poll(1, TimeUnit.SECONDS)).isNull();
+        wins.cancel(false);
     }
 
     @Test

@@ -142,6 +142,9 @@ public final class Inquiry<T> {
 
         final Set<Integer> noticed = new HashSet<>();
 
+        /** Those that are overdue for want of one. */
+        final Set<Integer> silent = new HashSet<>();
+
         /** Those that have seen a poll through, and owe no notice. */
         final Set<Integer> waitedAt = new HashSet<>();
 
@@ -389,6 +392,8 @@ public final class Inquiry<T> {
                     trail.note("notice", validator);
                     asked.unnoticed.remove(validator);
                     asked.noticed.add(validator);
+                    // It was only slow, and two polls would both be renewed.
+                    asked.overdue -= asked.silent.remove(validator) && asked.overdue > 0 ? 1 : 0;
                 })
                 .whenComplete((_, _) -> asked.inHand.add(validator))
                 .thenApplyAsync(reply -> weigh(asked, validator, reply, notice.get()))
@@ -406,6 +411,7 @@ public final class Inquiry<T> {
                             asked.inHand.remove(validator);
                             asked.unnoticed.remove(validator);
                             asked.noticed.remove(validator);
+                            asked.silent.remove(validator);
                             asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
                                 advance(false);
@@ -429,6 +435,7 @@ public final class Inquiry<T> {
                     && asked.overdue < expendable()
                     && asked.noticed.isEmpty()) {
                 silences = earlier + 1;
+                asked.silent.add(validator);
                 asked.overdue = Math.min(asked.overdue + 1, asked.flying.size());
                 advance(true);
             }

@@ -13,6 +13,7 @@ import gavel.client.clock.Moment;
 import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.client.policy.ReadPace.Why;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -33,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -49,11 +51,8 @@ public final class EntrySearch {
     /** So few prefixes are listed at once, which saves the round trip that compares sums. */
     private static final int FEW_PREFIXES = 400;
 
-    /** The least wait before it asks the rest too, or a busy one again. It is short because a bid may be waiting. */
+    /** The least wait before it wants to ask the rest too, or one that has shown nothing new. */
     private static final Duration PAUSE = Duration.ofMillis(100);
-
-    /** The wait doubles each time that a validator is busy, up to this. */
-    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_STALL = Duration.ofSeconds(8);
 
@@ -134,8 +133,15 @@ public final class EntrySearch {
             }
             int wanted = cluster.quorum() + failures.size() + spares;
             while (asked < Math.min(wanted, order.size())) {
+                boolean isFirst = asked < cluster.quorum();
+                Why why = asked < cluster.quorum() + failures.size() ? Why.ENDED : Why.NO_WORD;
                 int validator = order.get(asked++);
-                var _ = listings.submit(() -> list(validator, signatures));
+                var _ = listings.submit(() -> {
+                    if (!isFirst) {
+                        awaitTurn(why, 0);
+                    }
+                    return list(validator, signatures);
+                });
             }
             awaitHonestReplies(order.subList(0, asked));
             long waitNs = Math.min(PAUSE.toNanos(), leftNs(patience, freshNs));
@@ -151,6 +157,13 @@ public final class EntrySearch {
                 restAfter = shorter(restAfter, taken.multipliedBy(2).plus(PAUSE));
             }
         }
+    }
+
+    private void awaitTurn(Why why, int earlier) throws InterruptedException {
+        Links links = client.links(shard);
+        CountDownLatch turn = new CountDownLatch(1);
+        links.loop().execute(() -> links.reads().further(why, earlier, turn::countDown));
+        turn.await();
     }
 
     /** On a slow line a quorum's pages take long, and that is no stall. */
@@ -196,7 +209,7 @@ public final class EntrySearch {
         BitSet groups = new BitSet();
         groups.set(0, findings.known().size() <= FEW_PREFIXES ? SlotPrefixes.GROUPS : 0);
         boolean checked = false;
-        Duration pause = PAUSE;
+        int refusals = 0;
         while (true) {
             SlotPrefixes known = findings.known();
             EntryQuestion.Body body = question(validator, checked, known, (BitSet) groups.clone());
@@ -216,8 +229,7 @@ public final class EntrySearch {
             }
             if (reply.isBusy()) {
                 trouble = "validator " + validator + ": " + reply.problem();
-                Thread.sleep(pause);
-                pause = shorter(pause.multipliedBy(2), LONGEST_PAUSE);
+                awaitTurn(Why.AGAIN, refusals++);
                 continue;
             }
             Replies.OwnEntries answer = reply.as(Replies.OwnEntries.class);
