@@ -14,6 +14,7 @@ import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Ties;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -35,7 +36,7 @@ public final class WarmUp implements AutoCloseable {
     /** Long enough for the real auction to settle and be read. */
     private static final Duration PUT_OFF = Duration.ofMinutes(15);
 
-    private static final Duration POLL = Duration.ofMillis(200);
+    static final Duration POLL = Duration.ofMillis(200);
     private static final Duration VECTORS_WITHIN = Duration.ofSeconds(8);
 
     /** The optimising compiler takes a method after 5,000 to 15,000 calls, and most run once for each request. */
@@ -89,14 +90,19 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private void run() {
+        boolean practisedLate = false;
         try {
             while (!attempt()) {
                 monitor.warmth(Warmth.PUT_OFF);
                 LOG.info("the warm-up is put off, because an auction is near its close");
+                if (!practisedLate
+                        && LatePractice.hold(monitor, wrap, Runtime.getRuntime().availableProcessors())) {
+                    practisedLate = true;
+                    lowerTheCompiler();
+                }
                 Thread.sleep(PUT_OFF);
             }
-            // What is still to be compiled can wait for an idle moment.
-            Niceness.setFor("C2 Compiler", NICENESS);
+            lowerTheCompiler();
             monitor.warmth(Warmth.WARM);
         } catch (InterruptedException _) {
             // The process is stopping.
@@ -104,6 +110,11 @@ public final class WarmUp implements AutoCloseable {
             monitor.warmth(Warmth.FAILED);
             LOG.warn("the warm-up failed, so the first rush will be slower", e);
         }
+    }
+
+    /** What is still to be compiled can wait for an idle moment. */
+    private static void lowerTheCompiler() {
+        Niceness.setFor("C2 Compiler", NICENESS);
     }
 
     /** Returns false if it gave way. */
@@ -115,7 +126,7 @@ public final class WarmUp implements AutoCloseable {
             awaitVectors();
             ShortHashes.warmUp();
             giveWay();
-            int requests = practiseNicely();
+            int requests = nicely(this::practise);
             // What the practice left in the old generation would otherwise be collected during a real auction.
             giveWay();
             System.gc();
@@ -135,10 +146,10 @@ public final class WarmUp implements AutoCloseable {
      * Threads inherit their maker's niceness, and cannot lose it. So the practice gets a thread of its own, and a
      * validator must not share a pool with it that makes threads on demand.
      */
-    private int practiseNicely() throws InterruptedException, ExecutionException {
+    static int nicely(Callable<Integer> work) throws InterruptedException, ExecutionException {
         FutureTask<Integer> practice = new FutureTask<>(() -> {
             Niceness.raise(NICENESS);
-            return practise();
+            return work.call();
         });
         Thread.ofPlatform().name("practice").daemon().start(practice);
         try {
