@@ -339,10 +339,18 @@ class RollLiarsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all pages would ask anew whenever rolls are slow", withExceptions = AssertionError.class)
-    void aPageSoonLeavesAValidatorThatAnswersPingsAndWithholdsPushesAtAClose() throws Exception {
+    @ExpectedToFail(
+            value = "all pages would ask anew whenever a settlement is slow",
+            withExceptions = AssertionError.class)
+    void aPageSoonLeavesAValidatorThatBringsTheResultAndWithholdsPushes() throws Exception {
         Schedule schedule = closingNow();
-        servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
+        servers.script = asked -> {
+            if (asked.path().equals(Urls.WATCH)) {
+                push(asked, extract(question(asked), 0, schedule, now(0)));
+            } else {
+                asked.reply(new Replies.Wins(Optional.empty()));
+            }
+        };
         try (Watch _ = watch()) {
             kept.take();
             assertThat(kept.poll(10, TimeUnit.SECONDS)).isNotNull();

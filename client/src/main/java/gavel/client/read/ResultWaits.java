@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 public final class ResultWaits {
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
     private static final int RETRY_MS = 100;
-    private static final Duration TURNS_PER_LOT = Duration.ofNanos(500_000);
-    private static final Duration LAST_TURN = Duration.ofSeconds(1);
+    private static final Duration TURNS_PER_LOT = Duration.ofMillis(1);
+    private static final Duration LAST_TURN = Duration.ofSeconds(2);
 
     private final Client client;
     private final Cluster cluster;
@@ -80,7 +80,7 @@ public final class ResultWaits {
                         .proven());
     }
 
-    /** The validator that first says that there is a result. That is only its word. */
+    /** The validator that first says that there is a result. That is only its word. A page needs the settlement too, so it can ask late. */
     static CompletableFuture<Integer> bearer(
             Client client, AuctionInfo auction, RollReader.Holder holder, int shard, int first) {
         return client.withPass(
@@ -89,7 +89,7 @@ public final class ResultWaits {
                 call -> new Inquiry<>(client, shard, call, (validator, reply) -> Reader.verified(validator, reply.ok()))
                         .beginningWith(first)
                         .awaitingResult(auction.id(), auction.closeNs())
-                        .after(turnAfterTheClose(client, auction))
+                        .after(turnAfterTheClose(client, auction).multipliedBy(2))
                         .proven());
     }
 
@@ -103,7 +103,7 @@ public final class ResultWaits {
         return Duration.ofNanos(
                 auction.hasEnded() || leftNs > lastNs
                         ? 0
-                        : leftNs + ThreadLocalRandom.current().nextLong(lastNs * 2 / 5, lastNs + 1));
+                        : leftNs + ThreadLocalRandom.current().nextLong(lastNs / 5, lastNs + 1));
     }
 
     private boolean isProved(ProvedWins proved, Digest auction, String account, int shard) {

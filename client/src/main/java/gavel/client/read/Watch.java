@@ -288,7 +288,11 @@ public final class Watch implements AutoCloseable {
 
         void open() {
             String path = Urls.withEdition(Urls.WATCH + (prompt ? "?prompt=1" : ""));
-            link.submit(Call.post(path, Wire.encode(question)), _ -> {}, this::onReply, _ -> leave());
+            link.submit(Call.post(path, Wire.encode(question)), _ -> {}, this::onReply, _ -> {
+                // Most watchers are programs, which lose nothing by coming back over the time between two pushes.
+                pause = prompt || !hasPushed || over ? pause : Limits.PUSH.dividedBy(2);
+                leave();
+            });
             look();
         }
 
