@@ -155,6 +155,25 @@ class ExtractsTest {
         }
     }
 
+    @Test
+    void norDoesOneWhoseWatchBeginsAnewJustAfterIt() throws Exception {
+        Player late =
+                new Player(venue, "wind", 10_000, Instant.now().plusSeconds(15).truncatedTo(ChronoUnit.SECONDS));
+        Trader standby = new Trader(venue.newClient(), AccountFolder.open(late.bareKey(late.home)));
+        Bids bids = standby.bids(late.auction());
+        assertThat(bids.refresh(Progress.NONE)).isEmpty();
+        assertThat(late.run(late.home, "bid place north 20").exit()).isZero();
+        Futures.join(venue.newClient().reader().end(late.auction().id()));
+        venue.weather.asked.clear();
+
+        CountDownLatch ended = new CountDownLatch(1);
+        try (Watch _ = watchUntilTheEnd(standby, ended)) {
+            ended.await();
+            assertThat(bids.refresh(Progress.NONE)).hasSize(1);
+        }
+        assertThat(asked()).doesNotContain("account-entries");
+    }
+
     private Watch watchUntilTheEnd(Trader trader, CountDownLatch ended) {
         AtomicBoolean hasEnded = new AtomicBoolean();
         return trader.watch(true, () -> {

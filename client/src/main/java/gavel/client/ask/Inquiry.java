@@ -207,7 +207,7 @@ public final class Inquiry<T> {
         return patiently();
     }
 
-    /** Asks this validator first. */
+    /** Asks this validator first, if that takes no handshake. */
     public Inquiry<T> beginningWith(int validator) {
         first = Optional.of(validator);
         return this;
@@ -271,7 +271,7 @@ public final class Inquiry<T> {
         round = new Round(round.number + 1);
         round.moves = links.moves();
         round.unasked.addAll(links.preference());
-        first.filter(round.unasked::remove).ifPresent(round.unasked::addFirst);
+        first.filter(links::isOpen).filter(round.unasked::remove).ifPresent(round.unasked::addFirst);
         advance(true);
     }
 

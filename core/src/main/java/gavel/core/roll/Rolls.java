@@ -43,7 +43,9 @@ public final class Rolls {
         /** Only the signers' times show that. */
         PUSH(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS, 2),
         /** The same for an extract that all get alike. It names no key, so a signer that is behind with the lanes can sign it. */
-        SHARED(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS, 1);
+        SHARED(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS, 1),
+        /** A watch's first extract is as fresh as a question's, and like a push has an auction that has just been settled. */
+        WATCH(Timer.ROLL_PERIOD.ns(), RollMessage.MOST_ASKERS, 1);
 
         private final long periodNs;
         private final int mostAskers;
@@ -173,7 +175,8 @@ public final class Rolls {
 
         // At random, so that an answer to an earlier boot does not pass for one to this.
         long number = self.host().random().nextLong();
-        long oldestNs = kind != Kind.QUESTION ? self.host().wallNs() - Timer.ROLL_LIFE.ns() : Long.MIN_VALUE;
+        long oldestNs =
+                kind == Kind.PUSH || kind == Kind.SHARED ? self.host().wallNs() - Timer.ROLL_LIFE.ns() : Long.MIN_VALUE;
         RollCaller caller = new RollCaller(
                 self, clerk, number, waiters.stream().map(Waiter::asker).toList(), oldestNs, outcome -> {
                     callers.remove(number);
@@ -186,6 +189,6 @@ public final class Rolls {
                 });
         callers.put(number, caller);
         gathering.underWay++;
-        caller.start(kind != Kind.PUSH);
+        caller.start(kind == Kind.QUESTION || kind == Kind.SHARED);
     }
 }

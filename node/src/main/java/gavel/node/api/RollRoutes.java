@@ -40,7 +40,7 @@ final class RollRoutes {
     }
 
     void ask(Request request) {
-        answer(request, (question, proof) -> {
+        answer(request, Rolls.Kind.QUESTION, (question, proof) -> {
             try (Room room = request.room()) {
                 request.replyHere(extract(request, question, proof, room));
             }
@@ -49,7 +49,7 @@ final class RollRoutes {
 
     void watch(Request request) {
         boolean prompt = request.number("prompt", 1).orElse(0) == 1;
-        answer(request, (question, proof) -> {
+        answer(request, Rolls.Kind.WATCH, (question, proof) -> {
             Room room = request.room();
             watchers.start(request, question, prompt, extract(request, question, proof, room), room);
         });
@@ -62,7 +62,7 @@ final class RollRoutes {
         });
     }
 
-    private void answer(Request request, BiConsumer<RollQuestion, Rolls.Proof> then) {
+    private void answer(Request request, Rolls.Kind kind, BiConsumer<RollQuestion, Rolls.Proof> then) {
         request.requireEdition();
         Runnable cancelNotice =
                 request.after(NOTICE_MS, () -> request.incoming().notice(new byte[0]));
@@ -97,7 +97,7 @@ final class RollRoutes {
                     request.on(
                             core,
                             () -> Backend.change(
-                                    () -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));
+                                    () -> backend.validator().rolls().ask(kind, asker, reply)));
                 }));
     }
 
