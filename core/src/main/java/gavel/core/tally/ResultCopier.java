@@ -293,6 +293,7 @@ public final class ResultCopier {
         Iterator<ProvedPage> left = pages.iterator();
         PacedWrites.write(
                 self.host(),
+                Host.Priority.BACKGROUND,
                 () -> {
                     if (left.hasNext()) {
                         return Optional.of(put(writer, left.next()));

@@ -1,6 +1,7 @@
 package gavel.core.tally;
 
 import gavel.core.host.Archived;
+import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
@@ -205,8 +206,11 @@ public final class Results {
         StoredRows.Writer writer = new StoredRows.Writer(auction);
         IntFunction<byte[]> encoder = revealed.encoder();
         Iterator<Integer> leaves = IntStream.range(0, revealed.leaves()).iterator();
+        // The settlement may need every validator that is up, and readers could keep the lowest priority waiting for
+        // long.
         PacedWrites.write(
                 self.host(),
+                Host.Priority.NORMAL,
                 () -> leaves.hasNext()
                         ? Optional.of(put(writer, revealed, encoder, leaves.next()))
                         : writer.closing(revealed.tally().revealed()),
