@@ -7,6 +7,7 @@ The first call plays a day, kills its validators 150 ms after the close, and kee
 them on a copy, with four cores each, and prints the seconds from their launch. Use as many validators as have such cores.
 
 With SPARE=1 they start one short of a quorum. A warm spare with one core then takes the last validator's place, and the seconds run from then.
+With LATE=1 they are killed 3 s before the close, and the last of a quorum is launched once the others are idle. The seconds run from then.
 """
 import collections
 import contextlib
@@ -23,6 +24,7 @@ from pathlib import Path
 CORES = 4
 GAVEL = os.environ.get("GAVEL", "target/gavel/bin/gavel")
 HEAP = os.environ.get("HEAP", "-Xmx4g")
+LATE = os.environ.get("LATE")
 folder = Path(sys.argv[1]).resolve()
 data, kept, day_log = folder / "data", folder / "kept", folder / "day.log"
 
@@ -43,7 +45,8 @@ def play():
     data.mkdir(parents=True)
     subprocess.run(["./gavel", "workload", folder / "day", "--recipe-only", "--faults", "kill_all_after", *sys.argv[2:]], check=True)
     faults = folder / "day" / "faults.csv"
-    faults.write_text("".join(row for row in faults.open().readlines() if ",start," not in row))
+    rows = "".join(row for row in faults.open().readlines() if ",start," not in row)
+    faults.write_text(re.sub(r"(?m)^150,", "-3000,", rows) if LATE else rows)
     with day_log.open("w") as log:
         day = subprocess.Popen(
             ["./gavel", "rehearse", folder / "day", "--out", folder / "record", "--scratch", data, f"--jvm-flag={HEAP}"],
@@ -87,12 +90,18 @@ def is_idle(process):
     return cpu_by_thread(process.pid).total() - before < 0.1
 
 
+def wait_until_idle(validators):
+    for log, validator in validators.items():
+        wait_for(validator, lambda: re.search("is validator|is the spare", log.read_text()) and is_idle(validator))
+
+
 def restart():
     shutil.rmtree(data, ignore_errors=True)
     shutil.copytree(kept, data)
     os.sync()
     cores = sorted(os.sched_getaffinity(0))
     configs = sorted(data.glob("*/plan/cluster/validator-*/shard-0/config.json"))
+    quorum = json.loads((folder / "day" / "day.json").read_text())["threshold"]
     validators = {}
     spare = None
     try:
@@ -100,15 +109,17 @@ def restart():
             spare_config, spare_log = spare_for(configs[-1]), folder / "spare.log"
             spare = validators[spare_log] = launch(spare_config, [cores.pop()], spare_log)
             wait_for(spare, lambda: "warmed up" in spare_log.read_text())
-            configs = configs[:json.loads((folder / "day" / "day.json").read_text())["threshold"] - 1]
+            configs = configs[:quorum - 1]
         launched = time.time()
-        for i, config in enumerate(configs):
+        for i, config in enumerate(configs[:quorum] if LATE else configs):
+            if LATE and i == quorum - 1:
+                wait_until_idle(validators)
+                launched = time.time()
             log = folder / f"validator-{i + 1}.log"
             timed = validators[log] = launch(config, [cores[(CORES * i + j) % len(cores)] for j in range(CORES)], log)
         cpu_before = collections.Counter()
         if spare:
-            for log, validator in validators.items():
-                wait_for(validator, lambda: re.search("is validator|is the spare", log.read_text()) and is_idle(validator))
+            wait_until_idle(validators)
             timed, cpu_before = spare, cpu_by_thread(spare.pid)
             subprocess.run([GAVEL, "validator", "replace", spare_config, "--shard", "0", "--gone"], check=True, stdout=sys.stderr)
             launched = time.time()

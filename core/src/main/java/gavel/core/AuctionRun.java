@@ -211,6 +211,8 @@ final class AuctionRun {
             lanes.setShared(opening.sharedByOwner());
 
             lanes.round();
+        } else if (!stopped && !self.retired()) {
+            lanes.fileStored();
         }
         return !stopped;
     }

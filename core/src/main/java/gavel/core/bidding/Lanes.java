@@ -368,6 +368,14 @@ public final class Lanes {
         return replica.unshared(owner);
     }
 
+    /**
+     * Checks and files the firm batches while recovery waits, which may be long if there is no quorum. They are in the cut
+     * whatever this disk has forgotten.
+     */
+    public void fileStored() {
+        checker.advance();
+    }
+
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
         ticks.standbys().expire();

@@ -4,6 +4,7 @@ import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Address;
 import gavel.protocol.Cluster;
+import gavel.protocol.lane.LaneId;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
@@ -120,6 +121,11 @@ public final class Self {
     /** False from each start until recovery ends. Until then the process serves its peers and does nothing else. */
     public boolean active() {
         return active;
+    }
+
+    /** Whether this boot has opened the lane. Until recovery has its number, the latest that is known is an earlier boot's. */
+    public boolean hasOpened(LaneId lane) {
+        return active && lane.owner() == validator() && lane.boot() == boots.of(validator());
     }
 
     /** For recovery alone. */

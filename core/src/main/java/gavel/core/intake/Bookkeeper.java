@@ -142,7 +142,7 @@ public final class Bookkeeper {
             if (heldAhead.remove(place(checked.batch().header())) || lane.owner() == self.validator()) {
                 checked.wellSigned().stream().forEach(i -> slots.forget(checked.slot(i)));
             }
-            if (lane.owner() == self.validator() && lane.boot() < self.boots().of(self.validator())) {
+            if (lane.owner() == self.validator() && !self.hasOpened(lane)) {
                 checked.wellSigned().stream()
                         .forEach(i -> allotment.chargeAgain(checked.batch().entries(), i, checked.slot(i)));
             }

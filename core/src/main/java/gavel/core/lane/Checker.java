@@ -234,7 +234,8 @@ public final class Checker implements FirmLanes {
             if (vouched) {
                 self.host().mark(Mark.TRUSTED_SIGNATURES);
             }
-            load.add(batch, vouched || wasAdmittedHere(lane));
+            // This boot's own lane has only entries that it checked on arrival.
+            load.add(batch, vouched || self.hasOpened(lane));
             nextReady(lane, isDue).ifPresent(ready::add);
         }
         return load;
@@ -243,11 +244,6 @@ public final class Checker implements FirmLanes {
     private Optional<StampedBatch> nextReady(LaneId lane, BiPredicate<LaneId, Integer> isDue) {
         int number = of(lane).started + 1;
         return replica.lane(lane).firm(number).filter(_ -> vouchers.cover(lane, number) || isDue.test(lane, number));
-    }
-
-    /** This boot's own lane has only entries that it checked on arrival. */
-    private boolean wasAdmittedHere(LaneId lane) {
-        return lane.owner() == self.validator() && lane.boot() == self.boots().of(self.validator());
     }
 
     private void finish(Load load) {

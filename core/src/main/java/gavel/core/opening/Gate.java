@@ -109,12 +109,15 @@ final class Gate {
 
     Optional<Permit> permit(Form form) {
         return switch (form) {
-            case BLINDED ->
-                Optional.of(blinded)
-                        .filter(_ -> self.active() && ownForm() == Form.BLINDED && auction.stage() != Stage.CANCELLED);
+            case BLINDED -> permitAhead().filter(_ -> self.active());
             case PLAIN ->
                 Optional.of(plain).filter(_ -> mayRelease() && blinds.open().isPresent());
         };
+    }
+
+    /** For blinded shares that stay in memory until a {@link #permit} lets them leave. Recovery may yet bring a bar or a cancellation. */
+    Optional<Permit> permitAhead() {
+        return Optional.of(blinded).filter(_ -> ownForm() == Form.BLINDED && auction.stage() != Stage.CANCELLED);
     }
 
     /** The clock counts as well as the log, because 13 liars and one honest vote can put an unlock in the log. */

@@ -68,11 +68,17 @@ final class HeadStart {
         }
     }
 
+    /** No opener asks without a quorum, and the one that returns is likely to need every member. */
+    void withoutAQuorum() {
+        parts.chunks().unfinished().forEach(id -> parts.jobs().addOptional(new Task(id), () -> extend(id)));
+        offerWholeChunks();
+    }
+
     /** The oldest few. They are added last, and the oldest of all last, since optional work begins with the newest. */
     private void offerWholeChunks() {
         parts.chunks().uncombined().stream()
                 .limit(MOST_CHUNKS_AHEAD)
-                .filter(state -> needsShares(state) && expectsToBeAsked(state.order))
+                .filter(this::needsShares)
                 .limit(2L * parts.self().host().workers())
                 .toList()
                 .reversed()
@@ -81,14 +87,14 @@ final class HeadStart {
 
     private boolean needsShares(ChunkState state) {
         return state.stage() instanceof ChunkState.Uncombined given
-                && !given.begunElsewhere
-                && unshared(state.id) < state.id.end();
+                && unshared(state.id) < state.id.end()
+                && (!parts.peers().quorate() || (!given.begunElsewhere && expectsToBeAsked(state.order)));
     }
 
     private Optional<Job<?>> share(ChunkState state) {
         Places skipped = parts.heads().needless(state.id);
         return parts.gate()
-                .permit(Form.BLINDED)
+                .permitAhead()
                 .filter(_ -> needsShares(state))
                 .flatMap(permit -> Jobs.job(
                         () -> state.source.shares(skipped, permit, Form.BLINDED),
@@ -110,7 +116,7 @@ final class HeadStart {
         Places skipped = parts.heads().needless(id);
         Workings workings = parts.chunks().workings(id);
         return parts.gate()
-                .permit(Form.BLINDED)
+                .permitAhead()
                 .flatMap(permit -> Jobs.job(
                         () -> workings.shares(run, skipped, permit, Form.BLINDED), _ -> sharedUntil.put(id, to)));
     }

@@ -215,6 +215,8 @@ public final class Opening {
         }
         if (yields && mostJobs > 0) {
             headStart.whileClosing();
+        } else if (parts.turns().closed() && !parts.peers().quorate() && !awaitsLinks) {
+            headStart.withoutAQuorum();
         } else if (parts.turns().closed() && !parts.turns().hurried() && !awaitsLinks) {
             headStart.afterTheClose();
         }
@@ -408,7 +410,7 @@ public final class Opening {
         }
     }
 
-    private Work work() {
+    Work work() {
         return new Work(parts.chunks().combinedHeads(), parts.gate().sharesMade());
     }
 

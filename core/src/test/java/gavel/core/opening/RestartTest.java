@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,25 @@ class RestartTest {
         assertThat(run.sent(Shared.class).stream().map(sent -> ((Shared) sent.message()).chunk()))
                 .isNotEmpty()
                 .doesNotContain(new ChunkId(Optional.of(Day.BUSY), 0), new ChunkId(Optional.of(Day.BUSY), 1));
+    }
+
+    @Test
+    void thoseThatWaitForAQuorumMakeTheirSharesMeanwhileAndSendNone() {
+        Openings run = new Openings(new Day(5, 7, 75, Duration.ZERO), 1);
+        run.loss = 1;
+        run.runToClose();
+        run.crash(1, 2, 3, 4, 5, 6, 7);
+        run.loss = 0;
+        run.traffic.clear();
+        IntStream.rangeClosed(1, 4).forEach(number -> run.member(number).start());
+        run.agenda.runFor(ofSeconds(5));
+        long ahead = run.member(1).opening.work().shared();
+        assertThat(run.sent(Shared.class)).isEmpty();
+
+        run.member(5).start();
+        run.logCut();
+        run.assertOpensWithin(ofSeconds(3));
+        assertThat(ahead).isGreaterThan(run.member(1).opening.work().shared() * 3 / 4);
     }
 
     @Test
