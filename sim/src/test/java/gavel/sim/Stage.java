@@ -189,6 +189,10 @@ final class Stage {
         while (!done.getAsBoolean() && agenda.step(limitNs)) {}
     }
 
+    boolean isSettled() {
+        return witness.auctions().getLast().isSettled();
+    }
+
     void requireResults() {
         for (AuctionWatch auction : witness.auctions()) {
             runUntil(

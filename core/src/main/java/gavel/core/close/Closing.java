@@ -1,7 +1,9 @@
 package gavel.core.close;
 
 import gavel.core.bidding.Lanes;
+import gavel.core.host.Backoff;
 import gavel.core.host.CloseTimes.Step;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
 import gavel.core.host.Timer;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>From open to sealed: at the close by its own clock, on seeing the cut in the log, or on being told in recovery
  *       that an earlier boot had sealed. The seal is on disk before the first report leaves.
- *   <li>Sealed, it waits for the votes that are still on their way, and then reports until the cut is in the log. With its
+ *   <li>Sealed, it waits for the votes that are still on their way, and then reports until it has an attested cut. With its
  *       first report it acks the last batches in it, so their receipts need no cut.
  *   <li>Sealed or not, its {@link CutMaker} works on any quorum of reports.
  * </ul>
@@ -45,6 +47,7 @@ public final class Closing {
     private final Lanes lanes;
     private final CutMaker cutMaker;
     private final Exclusions exclusions;
+    private final Backoff reporting;
     private final Map<Integer, Report> seals = new TreeMap<>();
     private @Nullable Cut reported;
     private boolean sealed;
@@ -52,7 +55,6 @@ public final class Closing {
     private boolean announced;
     private boolean alarmSet;
     private boolean finished;
-    private long reportedNs;
 
     public Closing(Self self, Digest auction, Listing listing, Lanes lanes, Consumer<CutProof> submit) {
         this.self = self;
@@ -61,6 +63,7 @@ public final class Closing {
         this.lanes = lanes;
         this.cutMaker = new CutMaker(self, auction, lanes.tips(), submit);
         this.exclusions = new Exclusions(self, auction, lanes);
+        this.reporting = new Backoff(self, Repeat.REPORT);
         this.sealed = SEALED.get(self.store(), auction).isPresent();
         SEALS.scan(self.store(), report -> seals.put(report.vote().validator(), report), auction);
     }
@@ -114,7 +117,7 @@ public final class Closing {
             seal();
             self.host().after(lanes.lastVotesWait(), this::reportFirst);
             lanes.end(Reason.CLOSED);
-        } else if (reported != null && self.host().monotonicNs() - reportedNs >= Timer.REPORT_AGAIN.ns()) {
+        } else if (reported != null && !cutMaker.hasProof() && reporting.isDue(Timer.REPORT_AGAIN.ns())) {
             report(reported);
         }
     }
@@ -135,6 +138,7 @@ public final class Closing {
 
     public void onSealed(int sender, Report report) {
         if (!finished
+                && !cutMaker.has(sender, report)
                 && report.claims().points().size()
                         <= ShardLimits.pointsInAReport(self.cluster().size())
                 && isSignedBy(sender, report)) {
@@ -197,6 +201,7 @@ public final class Closing {
             if (wasOpen) {
                 lanes.ackReported();
             }
+            reporting.restart();
             report(reported);
         }
     }
@@ -206,7 +211,6 @@ public final class Closing {
      * could release hidden certificates one by one, so that no cut ever covered them.
      */
     private void report(Cut claims) {
-        reportedNs = self.host().monotonicNs();
         Report report = new Report(claims, self.vote(Report.statement(auction, claims)));
         self.store().afterSync(() -> {
             self.closeTimes().reach(listing, Step.REPORT);

@@ -1,6 +1,9 @@
 package gavel.core.close;
 
+import gavel.core.host.Backoff;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.CloseMessage;
 import gavel.core.repair.Tips;
 import gavel.protocol.close.Cut;
@@ -59,12 +62,14 @@ final class CutMaker {
 
     private final Map<Integer, Unattested> unattested = new TreeMap<>();
 
-    /** Of each peer's latest cut, attested or not. */
-    private final Map<Integer, Tips.Backing> backingsOfCuts = new TreeMap<>();
+    /** Each peer's latest cut, attested or not, so that a repeat costs only the signature. */
+    private final Map<Integer, Unattested> cuts = new TreeMap<>();
 
     /** By statement. A later one covers more reports, and an earlier one may still be attested. */
     private final SequencedMap<Digest, Proposal> proposals = new LinkedHashMap<>();
 
+    private final Backoff proposing;
+    private final Backoff askingForWord;
     private int heldBack;
     private int retriesUnsent;
     private int retriesOfCut;
@@ -76,21 +81,35 @@ final class CutMaker {
         this.auction = auction;
         this.tips = tips;
         this.submit = submit;
+        this.proposing = new Backoff(self, Repeat.CUT);
+        this.askingForWord = new Backoff(self, Repeat.ASK_BACKING);
         this.heldBack = self.goesFirstFor(self.shard()) ? 0 : RETRIES_HELD_BACK;
     }
 
-    /** Takes a report that its sender has signed. */
+    /** Whether this report says nothing new, so that its signature needs no check. */
+    boolean has(int sender, Report report) {
+        Reported before = reports.get(sender);
+        return before != null
+                && before.report().claims().equals(report.claims())
+                && before.report().vote().boots().equals(report.vote().boots());
+    }
+
+    /** Whether it has given the log an attested cut, which then sees to it that the peers get one. */
+    boolean hasProof() {
+        return submitted;
+    }
+
+    /** Takes a new report that its sender has signed. */
     void onReport(int sender, Report report) {
         Reported before = reports.get(sender);
         if (before == null || !before.report().claims().equals(report.claims())) {
             reports.put(sender, new Reported(self, auction, report, tips.backingOfReport(report.claims())));
-            unattested.values().forEach(waiting -> waiting.covers.remove(sender));
-            advance();
-        } else if (!before.report().vote().boots().equals(report.vote().boots())) {
+            cuts.values().forEach(waiting -> waiting.covers.remove(sender));
+        } else {
             // It keeps its backing, which a liar could otherwise undo with each new boot.
             before.signedAnew(report);
-            advance();
         }
+        advance();
     }
 
     void onAskBacks(int sender, List<Digest> statements) {
@@ -109,16 +128,20 @@ final class CutMaker {
         if (!tips.areEndorsed(sender, proposed.backed())) {
             return;
         }
-        Cut cut = proposed.cut();
-        Tips.Backing backing = tips.backingOfCut(cut);
-        Optional.ofNullable(backingsOfCuts.put(sender, backing)).ifPresent(backing::continueFrom);
+        Unattested waiting = cuts.get(sender);
+        if (waiting == null || !waiting.cut.equals(proposed.cut())) {
+            Tips.Backing backing = tips.backingOfCut(proposed.cut());
+            Optional.ofNullable(waiting).ifPresent(last -> backing.continueFrom(last.backing));
+            waiting = new Unattested(proposed.cut(), backing);
+            cuts.put(sender, waiting);
+        }
         // Its maker holds the certificates of its own report anyway, so that one comes with nobody's word.
         Stream<Cut> own = Stream.ofNullable(reports.get(sender))
                 .filter(reported -> reported.backing().isWhole())
                 .map(reported -> reported.report().claims());
-        backing.accept(Stream.concat(own, proposed.backed().stream().map(CloseMessage.Backed::points))
+        waiting.backing.accept(Stream.concat(own, proposed.backed().stream().map(CloseMessage.Backed::points))
                 .toList());
-        unattested.put(sender, new Unattested(cut, backing));
+        unattested.put(sender, waiting);
         advance();
     }
 
@@ -145,6 +168,7 @@ final class CutMaker {
         if (hasReports()) {
             tips.prepareForCut();
             if (!submitted && heldBack == 0 && proposals.isEmpty() && makeCut()) {
+                proposing.restart();
                 propose();
             }
             unattested.entrySet().removeIf(waiting -> attest(waiting.getKey(), waiting.getValue()));
@@ -155,7 +179,7 @@ final class CutMaker {
     void retry() {
         boolean hasProposed = !proposals.isEmpty();
         advance();
-        if (!hasReports()) {
+        if (!hasReports() || submitted) {
             return;
         }
         heldBack = Math.max(0, heldBack - 1);
@@ -163,27 +187,34 @@ final class CutMaker {
         unattested.forEach((sender, waiting) -> waiting.backing.ask(sender));
         askForWord();
         retriesOfCut += hasProposed ? 1 : 0;
-        if (hasProposed && !submitted && ++retriesUnsent > latestCut().points().size() / POINTS_PER_RETRY) {
+        if (hasProposed && ++retriesUnsent > latestCut().points().size() / POINTS_PER_RETRY) {
             retriesUnsent = 0;
             // Each cut stands for longer than the last, or liars could keep it changing faster than peers can check it.
             if (retriesOfCut >= retriesPerCut && makeCut()) {
                 retriesOfCut = 0;
                 retriesPerCut = Math.min(2 * retriesPerCut, MOST_RETRIES_PER_CUT);
+                proposing.restart();
+                propose();
+            } else if (proposing.isDue(Timer.AUCTION_ROUND.ns())) {
+                propose();
             }
-            propose();
         }
     }
 
     private void askForWord() {
-        for (int validator = 1; validator <= self.cluster().size() && !submitted; validator++) {
+        Map<Integer, List<Digest>> awaited = new TreeMap<>();
+        for (int validator = 1; validator <= self.cluster().size(); validator++) {
             int asked = validator;
             List<Digest> statements = reports.values().stream()
                     .filter(reported -> reported.awaitsWordOf(asked))
                     .map(Reported::statement)
                     .toList();
             if (!statements.isEmpty()) {
-                self.send(validator, new CloseMessage.AskBacks(auction, statements));
+                awaited.put(validator, statements);
             }
+        }
+        if (!awaited.isEmpty() && askingForWord.isDue(Timer.AUCTION_ROUND.ns(), awaited)) {
+            awaited.forEach((asked, statements) -> self.send(asked, new CloseMessage.AskBacks(auction, statements)));
         }
     }
 

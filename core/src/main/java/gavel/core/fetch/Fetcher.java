@@ -1,8 +1,10 @@
 package gavel.core.fetch;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.Congestion;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.message.Message;
 import java.time.Duration;
@@ -59,6 +61,7 @@ public final class Fetcher<K> {
         final Set<Peer> offering = new LinkedHashSet<>();
         final Map<Peer, Long> askedNs = new HashMap<>();
         final Set<Peer> checking = new HashSet<>();
+        final Backoff backoff;
         Mode mode = Mode.OFFERED;
 
         /** Who was asked last, until it fails or the wait ends. */
@@ -75,8 +78,9 @@ public final class Fetcher<K> {
         /** A timer has only this, so that it keeps nothing of the fetcher's owner in memory once the search has ended. */
         Runnable onDue = () -> {};
 
-        Request(long nowNs) {
-            this.dueNs = nowNs;
+        Request(Self self) {
+            this.backoff = new Backoff(self, Repeat.FETCH);
+            this.dueNs = self.host().monotonicNs();
         }
     }
 
@@ -182,6 +186,7 @@ public final class Fetcher<K> {
             request.mode = Mode.PAUSED;
             request.awaited = null;
             request.misses = 0;
+            request.backoff.relax();
         }
     }
 
@@ -217,7 +222,7 @@ public final class Fetcher<K> {
         if (requests.isEmpty() && host.monotonicNs() - answeredNs > waitNs) {
             waitNs = leastWaitNs;
         }
-        return requests.computeIfAbsent(key, _ -> new Request(host.monotonicNs()));
+        return requests.computeIfAbsent(key, _ -> new Request(self));
     }
 
     private void advance(K key, Request request) {
@@ -244,7 +249,7 @@ public final class Fetcher<K> {
         Optional<Peer> next = next(request);
         next.ifPresent(peer -> ask(key, request, peer));
         if (next.isPresent() || host.monotonicNs() - request.dueNs >= 0) {
-            request.dueNs = host.monotonicNs() + waitNs;
+            request.dueNs = host.monotonicNs() + request.backoff.waitNs(waitNs);
             wakeWhenDue(key, request);
         }
     }
@@ -285,6 +290,10 @@ public final class Fetcher<K> {
     private void ask(K key, Request request, Peer peer) {
         if (request.offering.remove(peer)) {
             release(peer);
+        }
+        // Only once every source has had its turn, or liars could lengthen the wait for an honest one.
+        if (request.askedNs.containsKey(peer)) {
+            request.backoff.onSent();
         }
         request.awaited = peer;
         request.hopeless = false;

@@ -22,6 +22,8 @@ public interface Meter {
 
     default void mark(Mark mark) {}
 
+    default void repeated(Repeat kind) {}
+
     /** So many entries are refused as {@code busy}. */
     default void busy(Busy cause, int entries) {}
 

@@ -33,6 +33,7 @@ public final class Self {
     private final SignatureAllowance signatures = new SignatureAllowance();
     private final HeapSpace heapSpace;
     private Boots boots;
+    private long likelyLosses;
     private boolean active;
     private boolean retired;
     private boolean needsFormer;
@@ -123,6 +124,17 @@ public final class Self {
         return active;
     }
 
+    /** Grows whenever a peer may have lost what was sent to it. */
+    long likelyLosses() {
+        return likelyLosses;
+    }
+
+    /** A peer's link has a new connection, or has dropped messages. */
+    public void onLinkRenewed() {
+        likelyLosses++;
+        liveness.sendNextBeat();
+    }
+
     /** Whether this boot has opened the lane. Until recovery has its number, the latest that is known is an earlier boot's. */
     public boolean hasOpened(LaneId lane) {
         return active && lane.owner() == validator() && lane.boot() == boots.of(validator());
@@ -130,6 +142,7 @@ public final class Self {
 
     /** For recovery alone. */
     public void learnBoot(int validator, int number) {
+        likelyLosses++;
         boots = boots.with(validator, retired && validator == validator() ? 0 : number);
     }
 

@@ -1,5 +1,7 @@
 package gavel.core.lane;
 
+import gavel.core.host.Backoff;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
@@ -51,12 +53,12 @@ public final class Proposer {
 
     private final RunningMedian toCertificateNs = new RunningMedian();
     private @Nullable Held top;
-    private long askedForVotesNs;
+    private final Backoff askingForVotes;
 
     public Proposer(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
-        this.askedForVotesNs = self.host().monotonicNs();
+        this.askingForVotes = new Backoff(self, Repeat.ASK_VOTES);
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
         this.window = new LaneWindow(self.host(), replica, id);
     }
@@ -88,15 +90,16 @@ public final class Proposer {
     }
 
     /**
-     * Says true once the lowest batch without a certificate has been out for several of the lane's usual rounds, and again after
-     * each such time. When ticks are merely slow, more questions would only slow them further.
+     * Says true once the lowest batch without a certificate has been out for several of the lane's usual rounds, and ever more
+     * seldom until the lane has caught up. When ticks are merely slow, more questions would only slow them further.
      */
     public boolean takeTurnToAskForVotes() {
-        long nowNs = self.host().monotonicNs();
         long patienceNs = 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
-        boolean isDue = window().waitedNs() > patienceNs && nowNs - askedForVotesNs > patienceNs;
-        askedForVotesNs = isDue ? nowNs : askedForVotesNs;
-        return isDue;
+        if (window().waitedNs() <= patienceNs) {
+            askingForVotes.relax();
+            return false;
+        }
+        return askingForVotes.isDue(patienceNs);
     }
 
     /**

@@ -1,7 +1,9 @@
 package gavel.core.log;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
@@ -76,7 +78,10 @@ final class Agreement {
     private final Locks locks;
     private final Patience patience;
     private final Ballots ballots;
-    private final Timing.Period resend;
+    private final Backoff resend;
+
+    /** It does not back off, since the next peer may have what a liar has kept back. */
+    private final Timing.Period bodyFetch;
 
     /** Each leader's latest proposal, until its round comes. */
     private final Map<Integer, Propose> proposals = new TreeMap<>();
@@ -106,7 +111,8 @@ final class Agreement {
         this.candidates = new Candidates(self);
         this.locks = new Locks(self, proofs, candidates);
         this.ballots = new Ballots(self.cluster());
-        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
+        this.resend = new Backoff(self, Repeat.LOG_VOTES);
+        this.bodyFetch = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
     }
 
     void onPropose(int sender, Propose proposal) {
@@ -203,11 +209,10 @@ final class Agreement {
         if (self.active()) {
             patience.tick(this::keepTime);
         }
-        if (!resend.due()) {
-            return;
+        if (bodyFetch.due()) {
+            missingBodies().forEach(header -> self.send(self.liveness().anyOther(), LogMessage.FetchBody.of(header)));
         }
-        missingBodies().forEach(header -> self.send(self.liveness().anyOther(), LogMessage.FetchBody.of(header)));
-        if (mayVote()) {
+        if (mayVote() && (round.leading || !round.votes.isEmpty()) && resend.isDue(Timer.LOG_RESEND.ns())) {
             if (round.leading && round.proposed != null) {
                 self.broadcast(new Propose(round.view, round.proposed, proofs.lock(), Optional.empty()));
             }
@@ -223,7 +228,7 @@ final class Agreement {
     private void enter(Round next) {
         round = next;
         proposals.values().removeIf(proposal -> proposal.view() < next.view);
-        resend.restart();
+        bodyFetch.restart();
     }
 
     /** A process that knows of a later height does not vote at this one: it may have forgotten a lock here. */
@@ -278,7 +283,7 @@ final class Agreement {
         BlockHeader header = proposal.header();
         if (round.proposed == null) {
             round.proposed = header;
-            resend.restart();
+            bodyFetch.restart();
         }
         if (proposal.body().isEmpty()
                 || !header.equals(round.proposed)

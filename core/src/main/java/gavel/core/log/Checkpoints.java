@@ -1,7 +1,9 @@
 package gavel.core.log;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
@@ -35,12 +37,12 @@ final class Checkpoints {
     private final LogArchive archive;
     private final NavigableMap<Long, Ballot> waiting = new TreeMap<>();
     private final Set<Long> encoding = new HashSet<>();
-    private final Timing.Period resend;
+    private final Backoff resend;
 
     Checkpoints(Self self, LogArchive archive) {
         this.self = self;
         this.archive = archive;
-        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
+        this.resend = new Backoff(self, Repeat.CHECKPOINT);
     }
 
     /** Call it when the chain stands at a checkpoint. */
@@ -70,7 +72,7 @@ final class Checkpoints {
     }
 
     void tick() {
-        if (!waiting.isEmpty() && resend.due()) {
+        if (!waiting.isEmpty() && resend.isDue(Timer.LOG_RESEND.ns(), Set.copyOf(waiting.keySet()))) {
             waiting.forEach(this::vouch);
         }
     }

@@ -1,6 +1,8 @@
 package gavel.core.log;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.Peer;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
 import gavel.core.host.Timer;
@@ -37,6 +39,7 @@ final class Links {
     private final Set<Peer> unanswered = new HashSet<>();
     private final Timing.Period within;
     private final Timing.Period acrossPace;
+    private final Backoff repeating;
     private Optional<Abstention> abstention = Optional.empty();
 
     Links(Self self, StoredLedger replica, Proofs proofs) {
@@ -46,6 +49,7 @@ final class Links {
 
         this.within = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
         this.acrossPace = new Timing.Period(self.host(), Timer.ACROSS_SHARDS.ns());
+        this.repeating = new Backoff(self, Repeat.LOG_STATUS);
     }
 
     /** From now on it keeps in step with the shards of this placement. */
@@ -97,7 +101,7 @@ final class Links {
     }
 
     void tick() {
-        boolean withinDue = within.due();
+        boolean withinDue = within.due() && isWorthTellingAgain();
         boolean acrossDue = acrossPace.due();
         if (withinDue || acrossDue) {
             List<Peer> ask = all.stream()
@@ -108,6 +112,14 @@ final class Links {
                 self.host().send(ask, status(true));
             }
         }
+    }
+
+    private boolean isWorthTellingAgain() {
+        if (self.others().stream().noneMatch(peer -> alive(peer) && outOfStep(peer))) {
+            repeating.relax();
+            return false;
+        }
+        return repeating.isDue(Timer.LOG_RESEND.ns(), replica.height());
     }
 
     void onStatus(Peer from, Status status) {

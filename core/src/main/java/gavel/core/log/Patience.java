@@ -86,7 +86,12 @@ final class Patience {
 
     /** How long the leader may leave a command or a lock waiting. */
     long forBlockNs() {
-        return hurried ? Math.min(usualNs(), hurriedNs() + Timing.transferNs(pool.largestBytes())) : usualNs();
+        if (!hurried) {
+            return usualNs();
+        }
+        // On starved machines no leader could keep the usual time, and each change would slow the next one further.
+        long longestNs = Math.max(usualNs(), ROUND_TRIPS * Math.min(probes.answeredNs(), usualNs()));
+        return Math.min(longestNs, hurriedNs() + Timing.transferNs(pool.largestBytes()));
     }
 
     /** How long a new leader waits for its peers' locks. Liars can make it take all of this. */

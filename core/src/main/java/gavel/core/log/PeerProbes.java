@@ -5,6 +5,7 @@ import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 
 /**
  * Measures the round trip to every peer while results wait on the log. That shows who is dead, deaf or far behind
@@ -42,8 +43,10 @@ final class PeerProbes {
 
     /** Like a vote, a probe waits for the disk, so that a slow one here is not blamed on the leader. */
     void sendIfDue() {
-        long periodNs =
-                Math.clamp(ROUND_TRIPS_PER_PERIOD * roundTripNs(), Timer.PROBE_PERIOD.ns(), Timer.LOG_RESEND.ns());
+        // One that is unanswered may be lost, so only answers can stretch the period far.
+        long longestNs =
+                Math.clamp(ROUND_TRIPS_PER_PERIOD * answeredNs(), Timer.LOG_RESEND.ns(), Timer.LONGEST_RETRY.ns());
+        long periodNs = Math.clamp(ROUND_TRIPS_PER_PERIOD * roundTripNs(), Timer.PROBE_PERIOD.ns(), longestNs);
         if (!syncing && nowNs() - probedNs >= periodNs) {
             syncing = true;
             probedNs = nowNs();
@@ -71,10 +74,21 @@ final class PeerProbes {
 
     /** How long a quorum took to answer, or has so far left a probe unanswered. */
     long roundTripNs() {
-        long[] delaysNs = new long[roundTripsNs.length];
-        Arrays.setAll(delaysNs, at -> delayNs(at + 1));
-        Arrays.sort(delaysNs);
-        return delaysNs[self.cluster().quorum() - 1];
+        return ranked(this::delayNs, self.cluster().quorum() - 1);
+    }
+
+    /** How long the latest answers of 2q - n validators took at least. One of those is honest, so liars cannot raise it. */
+    long answeredNs() {
+        return ranked(
+                validator -> roundTripsNs[validator - 1],
+                self.cluster().size() - self.cluster().overlap());
+    }
+
+    private long ranked(IntToLongFunction ofValidator, int rank) {
+        long[] all = new long[roundTripsNs.length];
+        Arrays.setAll(all, at -> ofValidator.applyAsLong(at + 1));
+        Arrays.sort(all);
+        return all[rank];
     }
 
     private long delayNs(int validator) {

@@ -1,7 +1,9 @@
 package gavel.core.log;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
@@ -44,7 +46,6 @@ final class Pool {
     private static final int KEPT_PLACES = 8;
     private static final long MAX_ORDER_BYTES = 128 << 20;
     private static final int MAX_UNCHECKED_PER_PEER = 64;
-    private static final int MAX_BACKOFF_SHIFT = 2;
 
     /** How many repeats of a command that its whole shard has go to this validator's own first process. */
     private static final int REPEATS_AT_HOME = 2;
@@ -55,7 +56,7 @@ final class Pool {
         }
     }
 
-    private static final class Waiting {
+    private final class Waiting {
         final Verified<?> verified;
         final Command command;
         final Optional<Source> source;
@@ -68,7 +69,7 @@ final class Pool {
         boolean early;
 
         long sinceNs;
-        long resendNs;
+        final Backoff backoff = new Backoff(self, Repeat.COMMAND);
         int resends;
 
         /** How many more blocks without it count as the leader's progress. An order may have a queue before it. */
@@ -80,7 +81,7 @@ final class Pool {
             this.source = source;
             this.bytes = verified.bytes();
             this.sinceNs = nowNs;
-            this.resendNs = nowNs + waitNs();
+            backoff.restart();
             this.excuses = command instanceof Order ? 4 * MAX_ORDERS : 4;
         }
 
@@ -299,13 +300,12 @@ final class Pool {
             if (!entry.early && entry.command instanceof Order order) {
                 entry.early = urgent.mustWait(order);
             }
-            if (nowNs - entry.resendNs >= 0) {
+            if (entry.backoff.isDue(entry.waitNs())) {
                 if (entry.early && !mustWait(entry.command)) {
                     entry.early = false;
                     entry.sinceNs = nowNs;
                 }
                 entry.resends++;
-                entry.resendNs = nowNs + (entry.waitNs() << Math.min(entry.resends, MAX_BACKOFF_SHIFT));
                 resend(entry);
             }
         }

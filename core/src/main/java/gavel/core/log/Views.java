@@ -1,5 +1,7 @@
 package gavel.core.log;
 
+import gavel.core.host.Backoff;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
@@ -25,7 +27,7 @@ final class Views {
     private final Pool pool;
     private final Patience patience;
     private final NavigableMap<Integer, Wish> wishes = new TreeMap<>();
-    private final Timing.Period resend;
+    private final Backoff resend;
     private long wished;
     private long enteredNs;
     private long unlockedNs;
@@ -36,7 +38,7 @@ final class Views {
         this.links = links;
         this.pool = pool;
         this.patience = patience;
-        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
+        this.resend = new Backoff(self, Repeat.WISH);
         this.enteredNs = self.host().monotonicNs();
         this.unlockedNs = enteredNs;
     }
@@ -99,10 +101,13 @@ final class Views {
         while (!mayLead(next)) {
             next++;
         }
-        if (resend.due() || next > wished) {
-            wished = Math.max(wished, next);
-            self.broadcast(new LogMessage.Wished(new Wish(wished, self.vote(Wish.statement(wished)))));
+        if (next > wished) {
+            wished = next;
+            resend.restart();
+        } else if (!resend.isDue(Timer.LOG_RESEND.ns())) {
+            return;
         }
+        self.broadcast(new LogMessage.Wished(new Wish(wished, self.vote(Wish.statement(wished)))));
     }
 
     /**

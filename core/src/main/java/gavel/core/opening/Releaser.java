@@ -1,5 +1,7 @@
 package gavel.core.opening;
 
+import gavel.core.host.Backoff;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.WantRelease;
@@ -38,9 +40,9 @@ final class Releaser {
     private final Map<Integer, Release> unverified = new TreeMap<>();
 
     private final Map<Integer, ProvedShares> verified = new TreeMap<>();
+    private final Backoff asking;
     private @Nullable SealedBlinds sealed;
     private @Nullable Release own;
-    private long askedNs;
     private boolean verifying;
 
     Releaser(Parts parts, Auction auction, Consumer<OpenBlinds> onOpen) {
@@ -48,6 +50,7 @@ final class Releaser {
         this.self = parts.self();
         this.auction = auction;
         this.onOpen = onOpen;
+        this.asking = new Backoff(self, Repeat.ASK_RELEASES);
     }
 
     /** The sealed blinds are checked from the cut on, while the last chunks are on their way. */
@@ -61,7 +64,7 @@ final class Releaser {
             return;
         }
         if (auction.unlock().isEmpty()) {
-            askedNs = parts.nowNs();
+            asking.restart();
             return;
         }
         if (own == null) {
@@ -99,8 +102,7 @@ final class Releaser {
     void tick() {
         if (auction.unlock().isPresent()
                 && !isOpen()
-                && parts.nowNs() - askedNs >= parts.turns().retryNs()) {
-            askedNs = parts.nowNs();
+                && asking.isDue(parts.turns().retryNs())) {
             self.liveness().living().forEach(validator -> self.send(validator, new WantRelease(auction.id())));
         }
     }
@@ -110,8 +112,9 @@ final class Releaser {
         return Jobs.job(() -> new SealedBlinds(self.cluster().key(), auction.id(), logged), checked -> {
             sealed = checked;
             // After the settlement no release is on its way, so there is nothing to wait for.
-            askedNs = parts.nowNs()
-                    - (auction.stage() == Stage.SETTLED ? parts.turns().retryNs() : 0);
+            if (auction.stage() != Stage.SETTLED) {
+                asking.restart();
+            }
             advance();
         });
     }

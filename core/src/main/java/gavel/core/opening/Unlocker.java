@@ -1,8 +1,11 @@
 package gavel.core.opening;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.CloseTimes;
 import gavel.core.host.Host.Priority;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.OpeningMessage.Held;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
@@ -17,14 +20,15 @@ final class Unlocker {
     private final Auction auction;
     private final Consumer<Command> submit;
     private final Ballot ballot;
+    private final Backoff voting;
     private boolean blindOffered;
-    private long voteAgainNs = Long.MIN_VALUE;
 
     Unlocker(Parts parts, Auction auction, Consumer<Command> submit) {
         this.parts = parts;
         this.self = parts.self();
         this.auction = auction;
         this.submit = submit;
+        this.voting = new Backoff(self, Repeat.HELD);
         this.ballot = new Ballot(self.cluster(), self.shard(), HoldShard.statement(auction.id()));
     }
 
@@ -40,8 +44,7 @@ final class Unlocker {
                             parts.gate()::sealBlind,
                             blind -> submit.accept(new Command.PublishProvedBlind(blind)));
         }
-        if (parts.chunks().allHeld() && !auction.held(self.shard()) && parts.nowNs() >= voteAgainNs) {
-            voteAgainNs = parts.nowNs() + 2 * parts.turns().retryNs();
+        if (parts.chunks().allHeld() && !auction.held(self.shard()) && voting.isDue(2 * Timer.TURN.ns())) {
             Held held = new Held(auction.id(), self.vote(ballot.statement()));
             self.store().afterSync(() -> self.broadcast(held));
         }

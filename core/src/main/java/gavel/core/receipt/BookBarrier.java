@@ -1,5 +1,7 @@
 package gavel.core.receipt;
 
+import gavel.core.host.Backoff;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
@@ -25,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BookBarrier {
 
-    private static final int LOOKS_PER_REPEAT = Timer.BOOK_ASK_AGAIN.inStepsOf(Timer.LOOKUP_LOOK);
-
     private static final int MOST_LOOKS = Timer.BOOK_WAIT.inStepsOf(Timer.LOOKUP_LOOK);
 
     /** The judgements that came before one question was asked. */
@@ -46,6 +46,7 @@ public final class BookBarrier {
     private final Replica replica;
     private final FirmLanes firm;
     private final Predicate<Held> isInBook;
+    private final Backoff asking;
     private List<Consumer<Boolean>> gathering = new ArrayList<>();
     private @Nullable Group asked;
     private long askedNs;
@@ -57,6 +58,7 @@ public final class BookBarrier {
         this.replica = replica;
         this.firm = firm;
         this.isInBook = isInBook;
+        this.asking = new Backoff(self, Repeat.ASK_TIPS);
     }
 
     /** Tells {@code waiter} true, or false if no quorum is in reach or the book does not catch up in some seconds. */
@@ -107,6 +109,7 @@ public final class BookBarrier {
         gathering = new ArrayList<>();
         asked = group;
         askedNs = self.host().monotonicNs();
+        asking.restart();
         group.tips.put(self.validator(), tips());
         self.broadcast(new LaneMessage.AskTips(replica.auction(), group.question));
     }
@@ -122,7 +125,7 @@ public final class BookBarrier {
             if (reached || ++group.looks >= MOST_LOOKS || !self.liveness().hasQuorum()) {
                 asked = null;
                 group.waiters.forEach(waiter -> waiter.accept(reached));
-            } else if (group.looks % LOOKS_PER_REPEAT == 0) {
+            } else if (asking.isDue(Timer.BOOK_ASK_AGAIN.ns())) {
                 self.broadcast(new LaneMessage.AskTips(replica.auction(), group.question));
             }
         }

@@ -1,7 +1,10 @@
 package gavel.core.repair;
 
+import gavel.core.host.Backoff;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.core.lane.Lane;
 import gavel.core.lane.Replica;
 import gavel.core.lane.TickInbox;
@@ -35,6 +38,7 @@ public final class Tips {
     public final class Backing {
         private final Cut points;
         private final Deque<Claim> unseen;
+        private final Backoff asking = new Backoff(self, Repeat.ASK_BACKING);
 
         /** None for a peer's cut, which this process never has to show, or once a report has needed too many. */
         private Optional<KeptCertificates> evidence;
@@ -65,7 +69,7 @@ public final class Tips {
                     lacking.add(new LaneMessage.Height(claim.lane(), claim.number()));
                 }
             }
-            if (!lacking.isEmpty()) {
+            if (!lacking.isEmpty() && asking.isDue(Timer.AUCTION_ROUND.ns(), lacking)) {
                 repair.askCertificates(peer, lacking);
             }
         }

@@ -45,6 +45,10 @@ final class CertifiedValues {
                 self, Timer.RESULT_FETCH.duration(), List::of, item -> new TallyMessage.Wants(auction, item));
     }
 
+    int count() {
+        return held.size();
+    }
+
     private boolean holds(Item item) {
         return held.containsKey(item);
     }

@@ -42,8 +42,12 @@ final class Seconder {
         }
     }
 
+    boolean hasAgreed() {
+        return !agreed.isEmpty();
+    }
+
     void vote() {
-        if (!agreed.isEmpty() && self.active()) {
+        if (hasAgreed() && self.active()) {
             Vote vote = self.vote(statementOf.apply(agreed).orElseThrow());
             self.broadcast(new TallyMessage.Signed(auction, kind, agreed, vote));
         }

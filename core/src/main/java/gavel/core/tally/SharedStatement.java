@@ -65,6 +65,11 @@ final class SharedStatement {
         return votesSent == 1;
     }
 
+    /** Whether it knows the statement, from its own work or a majority's. */
+    boolean hasAVote() {
+        return known != null || seconder.hasAgreed();
+    }
+
     /** Votes unless it has. */
     void advance() {
         if (known != null && votesSent == 0) {

@@ -1,8 +1,10 @@
 package gavel.core.tally;
 
+import gavel.core.host.Backoff;
 import gavel.core.host.CloseTimes;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.host.Repeat;
 import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
 import gavel.core.host.Timer;
@@ -76,6 +78,7 @@ public final class Tallying {
     private final List<ClearingPass> passes;
     private final Optional<ClearingPass> bulletinPass;
     private final List<SharedStatement> statements;
+    private final Backoff repeating;
     private @Nullable Own own;
 
     /** What the last pass decided, from the time that the rows are being worked out. */
@@ -113,6 +116,7 @@ public final class Tallying {
         this.submit = submit;
         this.onChange = onChange;
         this.certified = new CertifiedValues(self, auction.cluster(), auction.id(), this::advance);
+        this.repeating = new Backoff(self, Repeat.TALLY);
         this.awards = new AwardsCertifier(self, auction, results);
         this.outcome = self.shard() == 0
                 ? new SharedStatement(
@@ -359,12 +363,14 @@ public final class Tallying {
             return false;
         }
         revealing.advance();
-        for (SharedStatement statement : statements) {
-            if (!certified.holdsWhole(statement.item())) {
-                statement.vote();
-            }
+        List<SharedStatement> open = statements.stream()
+                .filter(statement -> statement.hasAVote() && !certified.holdsWhole(statement.item()))
+                .toList();
+        if ((!open.isEmpty() || certified.count() > 0)
+                && repeating.isDue(Timer.TALLY_RETRY.ns(), List.of(open, certified.count()))) {
+            open.forEach(SharedStatement::vote);
+            certified.advertise();
         }
-        certified.advertise();
         return true;
     }
 }

@@ -3,6 +3,7 @@ package gavel.node.watch;
 import gavel.core.host.Busy;
 import gavel.core.host.Mark;
 import gavel.core.host.Meter;
+import gavel.core.host.Repeat;
 import gavel.core.host.TickStep;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
@@ -29,6 +30,7 @@ public final class BidMetrics implements Meter {
     private final Map<Busy, CounterDataPoint> busy;
     private final Map<Overload, CounterDataPoint> overloads;
     private final Map<Mark, CounterDataPoint> marks;
+    private final Map<Repeat, CounterDataPoint> repeats;
     private final Counter ticks;
     private final Histogram receiptWaits;
     private final Histogram batches;
@@ -45,6 +47,7 @@ public final class BidMetrics implements Meter {
                 Overload.class, counter(registry, "busy_requests_total", "Whole requests refused as busy", "cause"));
         marks = byName(
                 Mark.class, counter(registry, "paths_total", "Short cuts and brakes that the core has taken", "path"));
+        repeats = byName(Repeat.class, counter(registry, "repeats_total", "What the core has sent again", "kind"));
         ticks = counter(registry, "ticks_total", "Ticks that this process has sent");
         receiptWaits = histogram(
                         "receipt_wait_seconds", "From a request's arrival to its answer, if that has a receipt")
@@ -91,6 +94,11 @@ public final class BidMetrics implements Meter {
     @Override
     public void mark(Mark mark) {
         point(marks, mark).inc();
+    }
+
+    @Override
+    public void repeated(Repeat kind) {
+        point(repeats, kind).inc();
     }
 
     @Override
