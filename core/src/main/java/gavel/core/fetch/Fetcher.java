@@ -1,6 +1,5 @@
 package gavel.core.fetch;
 
-import gavel.core.host.Backoff;
 import gavel.core.host.Congestion;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -61,7 +60,6 @@ public final class Fetcher<K> {
         final Set<Peer> offering = new LinkedHashSet<>();
         final Map<Peer, Long> askedNs = new HashMap<>();
         final Set<Peer> checking = new HashSet<>();
-        final Backoff backoff;
         Mode mode = Mode.OFFERED;
 
         /** Who was asked last, until it fails or the wait ends. */
@@ -78,9 +76,8 @@ public final class Fetcher<K> {
         /** A timer has only this, so that it keeps nothing of the fetcher's owner in memory once the search has ended. */
         Runnable onDue = () -> {};
 
-        Request(Self self) {
-            this.backoff = new Backoff(self, Repeat.FETCH);
-            this.dueNs = self.host().monotonicNs();
+        Request(long nowNs) {
+            this.dueNs = nowNs;
         }
     }
 
@@ -186,7 +183,6 @@ public final class Fetcher<K> {
             request.mode = Mode.PAUSED;
             request.awaited = null;
             request.misses = 0;
-            request.backoff.relax();
         }
     }
 
@@ -222,7 +218,7 @@ public final class Fetcher<K> {
         if (requests.isEmpty() && host.monotonicNs() - answeredNs > waitNs) {
             waitNs = leastWaitNs;
         }
-        return requests.computeIfAbsent(key, _ -> new Request(self));
+        return requests.computeIfAbsent(key, _ -> new Request(host.monotonicNs()));
     }
 
     private void advance(K key, Request request) {
@@ -249,7 +245,7 @@ public final class Fetcher<K> {
         Optional<Peer> next = next(request);
         next.ifPresent(peer -> ask(key, request, peer));
         if (next.isPresent() || host.monotonicNs() - request.dueNs >= 0) {
-            request.dueNs = host.monotonicNs() + request.backoff.waitNs(waitNs);
+            request.dueNs = host.monotonicNs() + waitNs;
             wakeWhenDue(key, request);
         }
     }
@@ -291,9 +287,8 @@ public final class Fetcher<K> {
         if (request.offering.remove(peer)) {
             release(peer);
         }
-        // Only once every source has had its turn, or liars could lengthen the wait for an honest one.
-        if (request.askedNs.containsKey(peer)) {
-            request.backoff.onSent();
+        if (!request.askedNs.isEmpty()) {
+            host.meter().repeated(Repeat.FETCH);
         }
         request.awaited = peer;
         request.hopeless = false;

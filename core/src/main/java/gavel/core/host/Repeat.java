@@ -6,7 +6,7 @@ public enum Repeat {
     ASK_VOTES,
     /** The question for the peers' tips, before a judgement by the book. */
     ASK_TIPS,
-    /** A question for something that proves itself, once every source has been asked in vain. */
+    /** A question for something that proves itself. It stretches with slow replies alone, since the next peer may be the honest one. */
     FETCH,
     REPORT,
     CUT,
