@@ -63,28 +63,29 @@ final class LineStandings extends Standings {
         if (keys.isEmpty()) {
             return;
         }
-        int[] bids = lines.tops()
+        int[] tops = lines.tops()
                 .filter(slot -> keys.get(register.key(slot)) && standing(slot) == Standing.FUNDED)
                 .toArray();
-        long[] owners = new long[bids.length];
         long[] leftCents = new long[keys.length()];
         keys.stream().forEach(key -> leftCents[key] = fundsCents(key));
-        for (int at = 0; at < bids.length; at++) {
-            int key = register.key(bids[at]);
-            owners[at] = key;
-            leftCents[key] = Math.max(-1, leftCents[key] - register.depositCents(bids[at]));
+        for (int slot : tops) {
+            int key = register.key(slot);
+            leftCents[key] = Math.max(-1, leftCents[key] - register.depositCents(slot));
         }
+        // Most of these can pay for what still stands.
+        int[] bids = Arrays.stream(tops)
+                .filter(slot -> leftCents[register.key(slot)] < 0)
+                .toArray();
+        long[] owners = Arrays.stream(bids).mapToLong(register::key).toArray();
         int[] byOwner = RadixOrder.rising(owners);
         for (int from = 0, to = 0; from < bids.length; from = to) {
             int key = (int) owners[byOwner[from]];
             while (to < bids.length && owners[byOwner[to]] == key) {
                 to++;
             }
-            if (leftCents[key] < 0) {
-                int[] own = Arrays.stream(byOwner, from, to).map(at -> bids[at]).toArray();
-                register.sortByRank(own);
-                LineRules.fund(lines, own, fundsCents(key), slot -> set(slot, Standing.UNFUNDED));
-            }
+            int[] own = Arrays.stream(byOwner, from, to).map(at -> bids[at]).toArray();
+            register.sortByRank(own);
+            LineRules.fund(lines, own, fundsCents(key), slot -> set(slot, Standing.UNFUNDED));
         }
     }
 
