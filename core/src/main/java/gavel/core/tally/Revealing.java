@@ -101,13 +101,11 @@ final class Revealing {
     }
 
     /**
-     * The opening may need every validator, and the result needs only a majority's rows. Niceness is not enough: the kernel
+     * The shares may need every validator, and the result needs only a majority's rows. Niceness is not enough: the kernel
      * gathers nice threads on one core, and leaves them all of it.
      */
     private int freeWorkers() {
-        boolean isAwaited = lags()
-                ? opened.get().isEmpty()
-                : !auction.held(self.shard()) && auction.unlock().isEmpty();
+        boolean isAwaited = !auction.held(self.shard()) && auction.unlock().isEmpty();
         return isAwaited ? self.host().spareWorkers() : self.host().workers();
     }
 

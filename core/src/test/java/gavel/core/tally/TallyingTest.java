@@ -140,17 +140,19 @@ class TallyingTest {
     }
 
     @Test
-    void aFullMachineThatHasLaggedLeavesItsRowsUntilItHasTheAmounts() {
+    void aFullMachineThatHasLaggedLeavesItsRowsOnlyUntilTheShardIsHeld() {
         Tallies day = new Tallies(1);
         Tallies.Member slow = day.at(1, 0);
         slow.host.coresFull = true;
         slow.opened = false;
         IntStream.rangeClosed(2, 4).forEach(slow.self.strain()::onLagging);
-        day.hold(0);
         day.runMs(500);
         assertThat(slow.self.closeTimes().latest().orElseThrow().steps())
                 .containsKey(CloseTimes.Step.RESULT)
                 .doesNotContainKey(CloseTimes.Step.ROWS);
+        day.hold(0);
+        day.runMs(500);
+        assertThat(slow.self.closeTimes().latest().orElseThrow().steps()).containsKey(CloseTimes.Step.ROWS);
         slow.opened = true;
         day.runMs(500);
         assertThat(slow.tallying.finished()).isTrue();
