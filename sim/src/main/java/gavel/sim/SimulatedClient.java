@@ -66,6 +66,14 @@ final class SimulatedClient implements Transport, Errands {
             return 0;
         }
 
+        /** Whether its machine is up and the process is not. */
+        default boolean refusesDials(Machine door) {
+            return false;
+        }
+
+        /** The process sends a client a notice or an answer. */
+        default void onReply(Machine door) {}
+
         /** What its notice says of a request that will wait at least so long. */
         Outlook outlook(Machine door, long leastWaitNs);
 
@@ -113,6 +121,7 @@ final class SimulatedClient implements Transport, Errands {
         void tell(Runnable action) {
             List<Runnable> riders = List.copyOf(lazyReplies);
             lazyReplies.clear();
+            front.onReply(door);
             toldUntilNs = Math.max(toldUntilNs + 1, agenda.nowNs() + front.delayNs() + front.setbackNs(true));
             agenda.at(toldUntilNs, () -> {
                 if (!forgotten && equals(connections.get(door.peer().validator()))) {
@@ -201,6 +210,14 @@ final class SimulatedClient implements Transport, Errands {
         connections.values().forEach(connection -> connection.forgotten = true);
     }
 
+    /** As the machine of a killed process does. */
+    void resetBy(Machine door) {
+        Connection connection = connections.get(door.peer().validator());
+        if (connection != null && connection.peer != null) {
+            connection.tell(connection::reset);
+        }
+    }
+
     @Override
     public long monotonicNs() {
         return agenda.nowNs();
@@ -238,6 +255,11 @@ final class SimulatedClient implements Transport, Errands {
         Connection connection = new Connection(dice.pick(doors.stream()
                 .filter(door -> door.peer().validator() == validator)
                 .toList()));
+        if (front.refusesDials(connection.door)) {
+            connections.put(validator, connection);
+            agenda.after(front.delayNs(), () -> connection.tell(connection::reset));
+            return;
+        }
         connections.put(validator, connection);
         routes.dials().request(validator, dial -> shakeHands(connection, dial), () -> {
             if (connection.equals(connections.get(validator))) {

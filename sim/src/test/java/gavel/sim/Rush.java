@@ -55,6 +55,7 @@ import java.util.stream.Stream;
  */
 final class Rush implements SimulatedClient.Front {
     static final int CLIENTS = 400;
+    static final int DESKS = 4;
     private static final int SHRINKAGE = 40_000 / CLIENTS;
     private static final int BIDS_A_SECOND = 53_000 / SHRINKAGE;
     private static final long CONNECTING_NS = 120 * SECOND;
@@ -98,7 +99,14 @@ final class Rush implements SimulatedClient.Front {
 
     private long jitterNs = MS;
 
+    /** The share of the bids that the first {@link #DESKS} clients send. */
+    double desksShare;
+
+    /** Whether a request that may be refused, and each reply, is one packet. Otherwise all are priced as on TCP. */
+    boolean hasDatagrams;
+
     private final Dice dice;
+    private final Set<Machine> killed = new HashSet<>();
     private final Keys keys;
     private final Sale sale;
     private final Trader trader;
@@ -165,7 +173,13 @@ final class Rush implements SimulatedClient.Front {
 
     /** Bids from {@code fromMs} until 400 ms before the close, and runs until each bid has its fate. */
     void run(long fromMs) {
-        int count = (int) ((-400 - fromMs) * BIDS_A_SECOND / 1000);
+        run(fromMs, fromMs);
+    }
+
+    /** The same with a tenth as many bids a second from {@code earlyMs} on. */
+    void run(long earlyMs, long fromMs) {
+        int early = (int) ((fromMs - earlyMs) * BIDS_A_SECOND / 10_000);
+        int count = early + (int) ((-400 - fromMs) * BIDS_A_SECOND / 1000);
         Sealer.Bidder bidder = new Sealer.Bidder(trader.key(), 0);
         Revision revision = Revision.at(sale.listing().closeNs());
         List<Sealer.Value> values = IntStream.range(0, count)
@@ -186,7 +200,9 @@ final class Rush implements SimulatedClient.Front {
                     0,
                     values.get(i).line(),
                     revision.value());
-            long dueNs = dice.nextLong(timeNs(fromMs), timeNs(-400));
+            long dueNs = i < early
+                    ? dice.nextLong(timeNs(earlyMs), timeNs(fromMs))
+                    : dice.nextLong(timeNs(fromMs), timeNs(-400));
             sent.add(new Sent(dueNs, Optional.empty()));
             CompletableFuture<SimulatedClient> cold = new CompletableFuture<>();
             if (coldAheadNs > 0) {
@@ -194,7 +210,7 @@ final class Rush implements SimulatedClient.Front {
             }
             agenda.at(dueNs, () -> {
                 witness.auctions().getFirst().sent(bid);
-                SimulatedClient client = cold.isDone() ? cold.join() : dice.pick(clients);
+                SimulatedClient client = cold.isDone() ? cold.join() : nextSender();
                 var _ = client.send(entry).getFirst().thenAccept(fate -> {
                     fates++;
                     if (fate instanceof Fate.Acknowledged) {
@@ -207,6 +223,30 @@ final class Rush implements SimulatedClient.Front {
         while (fates < count && agenda.step(timeNs(1_000))) {
             // A receipt can follow the close. A bid that has none a second later counts as missed.
         }
+    }
+
+    /** Its machine stays up, and so resets its connections and refuses new ones. */
+    void kill(Machine door) {
+        door.crash();
+        killed.add(door);
+        clients.forEach(client -> client.resetBy(door));
+    }
+
+    void restart(Machine door) {
+        killed.remove(door);
+        door.start();
+    }
+
+    @Override
+    public boolean refusesDials(Machine door) {
+        return killed.contains(door);
+    }
+
+    /** How many such jobs reached the validators in a span. */
+    long jobs(Job job, long fromMs, long toMs) {
+        return asked.stream()
+                .filter(one -> one.job() == job && one.atNs() >= timeNs(fromMs) && one.atNs() < timeNs(toMs))
+                .count();
     }
 
     long missed() {
@@ -266,10 +306,7 @@ final class Rush implements SimulatedClient.Front {
 
     /** How many such jobs reached the validators in a span, for each bid that was due in it. */
     double forEachBid(Job job, long fromMs, long toMs) {
-        return (double) asked.stream()
-                        .filter(one -> one.job() == job && one.atNs() >= timeNs(fromMs) && one.atNs() < timeNs(toMs))
-                        .count()
-                / due(fromMs, toMs).count();
+        return (double) jobs(job, fromMs, toMs) / due(fromMs, toMs).count();
     }
 
     /** How many requests reached the validators' cores, for each bid. */
@@ -351,7 +388,8 @@ final class Rush implements SimulatedClient.Front {
                     case REQUEST -> requestNs;
                 };
         freeAtNs.put(door, startNs + costNs);
-        sendPackets(door, job == Job.HANDSHAKE ? 17 : job == Job.STANDBY ? 2 : 3);
+        int onTcp = job == Job.STANDBY ? 2 : 3;
+        sendPackets(door, job == Job.HANDSHAKE ? 17 : !hasDatagrams ? onTcp : job == Job.PING ? 2 : 1);
         agenda.at(startNs, () -> door.call(action));
     }
 
@@ -381,8 +419,22 @@ final class Rush implements SimulatedClient.Front {
         return (double) packets / sent.size();
     }
 
+    /** How many clients' packets the running validators have handled since this was last asked. */
+    long takePackets() {
+        long counted = packets;
+        packets = 0;
+        return counted;
+    }
+
+    @Override
+    public void onReply(Machine door) {
+        if (hasDatagrams) {
+            sendPackets(door, 1);
+        }
+    }
+
     private void sendPackets(Machine door, int count) {
-        packets += packetNs > 0 ? count : 0;
+        packets += hasDatagrams ? door.validator().isPresent() ? count : 0 : packetNs > 0 ? count : 0;
         long costNs = packetNs * SHRINKAGE * count * slowdowns.getOrDefault(door, 1);
         freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + costNs);
     }
@@ -404,8 +456,14 @@ final class Rush implements SimulatedClient.Front {
     @Override
     public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
         Validator validator = door.validator().orElseThrow();
+        if (hasDatagrams && withinNs == 0) {
+            sendPackets(door, 2);
+        }
         if (sitters.containsKey(door)) {
             IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
+            if (full.contains(door)) {
+                reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
+            }
         } else if (refusers.contains(door)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.CLOSED)));
         } else if (withoutRoom.contains(door)) {
@@ -415,7 +473,7 @@ final class Rush implements SimulatedClient.Front {
         } else {
             taken.add(agenda.nowNs());
             Runnable notice = () -> {
-                sendPackets(door, 2);
+                sendPackets(door, hasDatagrams ? 0 : 2);
                 sender.notice().run();
             };
             notice.run();
@@ -440,6 +498,10 @@ final class Rush implements SimulatedClient.Front {
     public boolean isValid(CertifiedHeader certificate) {
         return verdicts.computeIfAbsent(
                 certificate, _ -> certificate.check(new Checks(keys.cluster())).getAsBoolean());
+    }
+
+    private SimulatedClient nextSender() {
+        return dice.pick(desksShare > 0 && dice.chance(desksShare) ? clients.subList(0, DESKS) : clients);
     }
 
     private SimulatedClient client(int standing) {
