@@ -67,7 +67,7 @@ final class ManualTransport implements Transport, Errands {
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
     private final Random random;
-    private final Routes routes;
+    final Routes routes;
     private long nowNs = ns(20_000);
     private long scheduled;
 

@@ -220,6 +220,11 @@ class SilenceWatchTest extends OnScriptedCluster {
         }
 
         @Override
+        public boolean mayPing() {
+            return true;
+        }
+
+        @Override
         public void ping() {
             pings++;
             var _ = time.after(MILLISECONDS.toNanos(pongMs), watch::onHeard);

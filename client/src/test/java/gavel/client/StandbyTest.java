@@ -255,8 +255,8 @@ class StandbyTest extends OnScriptedCluster {
             client.runMs(300);
         }
 
-        // Only the first bid's holder has refused nothing.
-        assertThat(client.requests).hasSize(1 + 4 + 1 + 1);
+        // The first bid's holder has refused nothing, but has told of its wait.
+        assertThat(client.requests).hasSize(1 + 4 + 1);
     }
 
     private static void notice(ManualTransport client, Outlook outlook) {

@@ -42,7 +42,7 @@ public final class Links implements Transport {
     private final Routes routes;
     private final Upkeep upkeep;
     private final Redials redials;
-    private final ReadPace reads = new ReadPace(this);
+    private final ReadPace reads;
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Address> dialled = new HashMap<>();
     private final BitSet unreached = new BitSet();
@@ -72,6 +72,7 @@ public final class Links implements Transport {
         this.size = cluster.size();
         this.liars = cluster.overlap() - 1;
         this.routes = new Routes(cluster, this);
+        this.reads = new ReadPace(routes);
         this.upkeep = new Upkeep(routes, standing);
         this.redials = new Redials(this);
     }

@@ -11,6 +11,9 @@ final class Attempt implements Errands.Listener {
     /** In place of a wave, for a {@link Standby} that has taken the entries. Nothing waits for it, and its times say nothing. */
     static final int STANDBY = -1;
 
+    /** A request that asks for a receipt within so long is not choosy. It only may go as a datagram. */
+    static final long ANY_WAIT_NS = 8 * Deadline.LONG_NS;
+
     final Route route;
     final List<Parcel> asked;
     final int wave;
@@ -18,6 +21,8 @@ final class Attempt implements Errands.Listener {
 
     /** Whether the validator is to take the entries only if it is quick. */
     final boolean choosy;
+
+    final long withinNs;
 
     /** Whether the validator is to keep the entries through an outage. One is enough. */
     final boolean asksToBeKept;
@@ -30,19 +35,24 @@ final class Attempt implements Errands.Listener {
     private final Routes routes;
     private final boolean wasOpen;
 
-    Attempt(Delivery delivery, Routes routes, Route route, List<Parcel> asked, int wave, boolean choosy) {
+    Attempt(Delivery delivery, Routes routes, Route route, List<Parcel> asked, int wave, long withinNs) {
         this.delivery = delivery;
         this.routes = routes;
         this.route = route;
         this.asked = asked;
         this.wave = wave;
-        this.choosy = choosy;
+        this.choosy = isChoosy(withinNs);
+        this.withinNs = withinNs;
         this.asksToBeKept = wave != STANDBY
                 && delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS
                 && !delivery.attempts.haveAPlace();
         this.sentNs = routes.transport().monotonicNs();
         this.wasOpen = route.isOpen();
         delivery.trail.note(wave == STANDBY ? "standby" : wasOpen ? "ask" : "dial", route.validator);
+    }
+
+    static boolean isChoosy(long withinNs) {
+        return withinNs > 0 && withinNs != ANY_WAIT_NS;
     }
 
     @Override
@@ -100,9 +110,7 @@ final class Attempt implements Errands.Listener {
     void nudge() {
         var _ = routes.transport().after(routes.calmNoticeNs(), () -> {
             if (!replied && delivery.ageNs() < routes.trustNs()) {
-                if (route.isOpen() && !route.isPinging()) {
-                    routes.ping(route);
-                }
+                routes.pingInItsTurn(route);
                 nudge();
             }
         });

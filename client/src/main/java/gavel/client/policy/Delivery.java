@@ -3,6 +3,7 @@ package gavel.client.policy;
 import static gavel.client.policy.Deadline.LONG_NS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import gavel.client.policy.Budget.Use;
 import gavel.client.policy.Route.Grade;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Outlook;
@@ -21,7 +22,8 @@ import java.util.function.Predicate;
  *       none does, and no copy adds to their load.
  *   <li>When a receipt is late, it sends two copies, and after as long again two more. Further notices say that the
  *       wait is the whole cluster's, and while they come all four wait for the later time. That word may be a lie, so they
- *       go even then, but only a validator that is quick takes one.
+ *       go even then, but only a validator that is quick takes one. The client's {@link Budget} keeps them from those that have
+ *       said that they are not.
  *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} its {@link Waiter} sets the pace.
  *   <li>A burst first waits for its place in the client's {@link Window}. A request that has no open connection with room waits
  *       in its {@link Berth}.
@@ -131,20 +133,33 @@ public final class Delivery {
         return sent;
     }
 
-    /** Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one. */
+    /**
+     * Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one.
+     *
+     * @param withinNs 0 if they must take the entries. For copies that they may refuse, it is how long the bid has waited
+     */
     boolean send(int copies, long withinNs, Predicate<Route> wanted) {
         long nowNs = transport.monotonicNs();
         long extraNs = Long.MAX_VALUE;
         for (int sent = 0; sent < copies; sent++) {
-            Optional<Route> next = routes.best(attempts.asked(), wanted.and(route -> !route.isSilent(nowNs)));
+            boolean isCopy = waves > 0 && Attempt.isChoosy(withinNs);
+            Optional<Route> next = routes.best(
+                    attempts.asked(),
+                    wanted.and(route -> !route.isSilent(nowNs)
+                            && !(isCopy && routes.budget.untilWorthACopyNs(route, withinNs) > 0)));
             if (next.isPresent()) {
+                if (waves > 0) {
+                    routes.budget.spend(
+                            attempts.holders() == 0 ? Use.RETRY : next.get().hasRefused() ? Use.SECOND_COPY : Use.COPY);
+                }
                 waves += sent == 0 ? 1 : 0;
                 Convoy convoy = new Convoy();
-                extraNs = Math.min(extraNs, board(convoy, next.get(), waves, withinNs > 0));
-                if (withinNs == 0 && !burst) {
+                long askedNs = isCopy ? routes.budget.quickEnoughNs(next.get(), withinNs) : withinNs;
+                extraNs = Math.min(extraNs, board(convoy, next.get(), waves, askedNs));
+                if (!Attempt.isChoosy(withinNs) && !burst) {
                     routes.backlog.fill(convoy, errands, next.get());
                 }
-                convoy.submit(errands, next.get().validator, withinNs);
+                convoy.submit(errands, next.get().validator, askedNs);
             } else if (sent == 0) {
                 return false;
             }
@@ -160,8 +175,9 @@ public final class Delivery {
             routes.best(attempts.asked(), route -> route.isOpen() && route.isSilent(nowNs))
                     .ifPresent(route -> {
                         Convoy convoy = new Convoy();
+                        routes.budget.spend(Use.RETRY);
                         // It is in no wave, so nothing waits for its answer.
-                        board(convoy, route, 0, false);
+                        board(convoy, route, 0, 0);
                         convoy.submit(errands, route.validator, 0);
                     });
         }
@@ -170,12 +186,12 @@ public final class Delivery {
     /** Sends a wave in another delivery's request. */
     void join(Convoy convoy, Route route) {
         waves++;
-        awaitWave(board(convoy, route, waves, false));
+        awaitWave(board(convoy, route, waves, 0));
     }
 
     /** Returns how much longer than usual the answer may take. */
-    private long board(Convoy convoy, Route route, int wave, boolean choosy) {
-        Attempt attempt = new Attempt(this, routes, route, parcels.open(), wave, choosy);
+    private long board(Convoy convoy, Route route, int wave, long withinNs) {
+        Attempt attempt = new Attempt(this, routes, route, parcels.open(), wave, withinNs);
         attempts.flying.add(attempt);
         convoy.add(waiter.turn, attempt.asked, attempt);
         // A copy can take room for good, and those of bursts add up to a good part of a shard.
@@ -192,9 +208,14 @@ public final class Delivery {
         trail.note(routes.isSlow() ? "lateWhileSlow" : "late", waves);
         attempts.flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
         attempts.tried = nowNs - startNs < LONG_NS ? attempts.tried : attempts.refusers;
+        if (deadline.untilCloseNs() <= 0 && routes.isBusy()) {
+            routes.budget.onSlowSign();
+        }
         long holders = attempts.holders();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
-        boolean excused = lookout.isDrawnOut() || attempts.any(attempt -> attempt.notices > 2);
+        boolean excused = lookout.isDrawnOut()
+                || (!burst && routes.budget.isTight())
+                || attempts.any(attempt -> attempt.notices > 2);
         // A wait that one validator has drawn out shows no outage, and its copies are still to go.
         boolean wasDrawnOut = !hasCopied && lookout.isDrawnOut();
         hasCopied |= lookout.noticed;
@@ -206,30 +227,51 @@ public final class Delivery {
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
             lookout.lookIn(LONG_NS);
-        } else if (holders > 0 && deadline.untilCloseNs() <= 0) {
-            // The last batches' receipts wait for the cut, which a crowd of copies would delay.
-            schedule((routes.isSlow() ? LONG_NS : LONG_NS / 4) << Math.min(holders, 4), this::sendOne);
+        } else if (isHeldPastTheClose()) {
+            awaitTheCut();
         } else if (!lookout.noticed
-                && waves == 1
-                && routes.isBusy()
-                && (routes.isSlow() || deadline.untilCloseNs() > 4 * routes.noticeNs())
-                && send(1, 0, route -> route.isOpen() && !standby.isAt(route))) {
+                && waves <= 2
+                && (routes.isBusy() || routes.budget.isTight())
+                && (routes.isSlow() || deadline.untilCloseNs() <= 0 || deadline.untilCloseNs() > 4 * routes.noticeNs())
+                && send(
+                        1,
+                        waves == 1 && !burst ? Attempt.ANY_WAIT_NS : 0,
+                        route -> route.isOpen() && !standby.isAt(route))) {
             // One copy is fewer packets than a ping on each, and there is time for it to meet a dead validator too.
             takeAPlace();
-        } else if (lookout.noticed && excused && routes.haveAllSaidSlow(attempts.asked())) {
-            lookout.lookIn(deadline.grown(routes.trustNs(), 1));
-        } else if (!lookout.noticed
-                || !send(
-                        copies,
-                        excused ? (nowNs - startNs) / 2 : 0,
-                        route -> route.isOpen() && !(excused && route.hasSaidSlow(nowNs)))) {
+        } else if (lookout.noticed && excused && untilWorthACopyNs() > 0) {
+            lookout.lookIn(Math.min(untilWorthACopyNs(), deadline.grown(routes.trustNs(), 1)));
+        } else if (!lookout.noticed || !send(copies, excused ? nowNs - startNs : 0, Route::isOpen)) {
             seek();
         }
     }
 
+    /** Sends now, after a wait that may have lasted past the close. */
+    void resume() {
+        if (isHeldPastTheClose()) {
+            awaitTheCut();
+        } else {
+            sendOne();
+        }
+    }
+
+    private boolean isHeldPastTheClose() {
+        return attempts.holders() > 0 && deadline.untilCloseNs() <= 0;
+    }
+
+    /** The last batches' receipts wait for the cut, which a crowd of copies would delay. */
+    private void awaitTheCut() {
+        schedule((routes.isSlow() ? LONG_NS : LONG_NS / 4) << Math.min(attempts.holders(), 4), this::sendOne);
+    }
+
+    long untilWorthACopyNs() {
+        return routes.untilWorthACopyNs(attempts.asked(), ageNs());
+    }
+
     private void seek() {
         trail.note("seekAmong", routes.count(Route::isOpen));
-        if (!send(1, 0, route -> route.isHeardSince(startNs))) {
+        boolean mayPing = routes.budget.untilAffordableNs(Use.PING) == 0;
+        if (!send(1, 0, route -> mayPing ? route.isHeardSince(startNs) : route.isOpen())) {
             lookout.lookIn(
                     deadline.grown(lookout.noticed ? routes.wordNs() : routes.pongNs(), lookout.noticed ? 1 : 4));
             routes.seekLife(attempts.asked());
@@ -248,6 +290,9 @@ public final class Delivery {
 
     /** Copies go out because the first holders may have lied, so their validators do not get a say each. */
     void onOutlook(Attempt attempt, Outlook outlook) {
+        if (attempt.notices == 0) {
+            attempt.route.told(MILLISECONDS.toNanos(outlook.waitMs()), false, transport.monotonicNs());
+        }
         if (!hasCopied) {
             lookout.allow(MILLISECONDS.toNanos(outlook.waitMs()));
             // One that its standby has stood in for tells of its own stall.
@@ -344,6 +389,7 @@ public final class Delivery {
         } else if (found.served) {
             servedNs = attempt.repliedNs;
             route.pardon();
+            route.told(servedNs - attempt.sentNs, false, nowNs);
             if (attempt.wave != 1) {
                 // The first validator may have named it falsely, to keep this client among liars.
                 route.setNamed(false, nowNs);
@@ -351,6 +397,7 @@ public final class Delivery {
             attempt.measure();
             if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
+                routes.budget.onQuickReceipt();
                 routes.dials.onQuickReceipt();
             }
             routes.backlog.wake(attempt.sentNs);
@@ -386,10 +433,13 @@ public final class Delivery {
         int validator = attempt.route.validator;
         trail.note("busy", validator);
         attempts.flying.remove(attempt);
+        if (attempt.choosy) {
+            attempt.route.told(
+                    Math.max(attempt.withinNs, attempt.sentNs - startNs) * 9 / 8, true, transport.monotonicNs());
+        }
         if (attempt.choosy && attempt.wave > 1) {
             // It bears out the word that the whole cluster is slow.
             lookout.noticed = true;
-            attempt.route.saidSlow(transport.monotonicNs());
             return;
         }
         // One that only admits to being slow must not rank behind one that sits on bids.

@@ -7,20 +7,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * All of one client's handshakes pass here, whatever wants them. Each reader and each bid looks elsewhere when an answer is late, and
- * a handshake costs a validator as much as several bids. So around a close, a crowd that dialled freely would keep a cluster down that
- * had been slow for a moment. While there are signs of that, a client makes do with the connections that it has.
- * See journal/standbys.md.
+ * All of one client's handshakes pass here, whatever wants them. One costs a validator as much as several bids, so around a close it
+ * waits its turn in a tight {@link Budget}, and the client makes do with the connections that it has. See journal/standbys.md.
  */
 public final class DialBudget {
-    /** An answer that needs no work, and takes so long, has waited in a queue. */
-    static final long SLOW_NS = MILLISECONDS.toNanos(400);
-
     /** A client that has just started needs much of this for its own part. */
     private static final long SLOW_HANDSHAKE_NS = MILLISECONDS.toNanos(1_500);
 
@@ -29,9 +22,6 @@ public final class DialBudget {
 
     /** Among so many there is nearly always an honest validator that works. */
     private static final int FREE_CONNECTIONS = 5;
-
-    private static final long BEFORE_A_CLOSE_NS = SECONDS.toNanos(180);
-    private static final long AFTER_A_CLOSE_NS = SECONDS.toNanos(120);
 
     /** So near the close of a slow cluster, a handshake would come too late for its bid, and delay everyone's result. */
     private static final long HUSH_BEFORE_NS = SECONDS.toNanos(2);
@@ -43,9 +33,6 @@ public final class DialBudget {
 
     private static final long LOOK_NS = MILLISECONDS.toNanos(250);
     private static final long ALIVE_NS = SECONDS.toNanos(10);
-
-    /** The first gap between dials, for a client that has a live connection. Gaps double twice. Without one they are a quarter. */
-    private static final long GAP_NS = SECONDS.toNanos(4);
 
     /** One handshake. Its owner must tell how it ends. */
     public final class Dial {
@@ -68,7 +55,7 @@ public final class DialBudget {
             if (opened) {
                 timedOut = ValidatorSet.NONE;
                 if (wasSlow) {
-                    onSlowSign();
+                    budget.onSlowSign();
                 } else {
                     promptNs = transport.monotonicNs();
                 }
@@ -80,7 +67,7 @@ public final class DialBudget {
 
     private final Routes routes;
     private final Transport transport;
-    private final NavigableSet<Long> closesNs = new TreeSet<>();
+    private final Budget budget;
     private final List<Dial> underWay = new ArrayList<>(0);
     private final Deque<Dial> waiting = new ArrayDeque<>(0);
 
@@ -88,17 +75,14 @@ public final class DialBudget {
     private ValidatorSet timedOut = ValidatorSet.NONE;
 
     private long promptNs;
-    private long slowUntilNs;
-    private long nextTurnNs;
-    private int turns;
+    private boolean wasHushed;
     private boolean looking;
 
     DialBudget(Routes routes, Transport transport) {
         this.routes = routes;
         this.transport = transport;
         this.promptNs = transport.monotonicNs();
-        this.slowUntilNs = promptNs;
-        this.nextTurnNs = promptNs;
+        this.budget = routes.budget;
     }
 
     /** Exactly one of the two actions runs, the first perhaps at once. */
@@ -107,40 +91,12 @@ public final class DialBudget {
         serve();
     }
 
-    /** Whether a close is near, and the whole cluster seems short of time. Nothing should then be sent that can wait. */
-    public boolean isSlow() {
-        return isNearAClose() && (slowUntilNs - transport.monotonicNs() > 0 || areDialsUnanswered());
-    }
-
-    /** Something that works has been slow. That is remembered until the next dial has had its turn. */
-    public void onSlowSign() {
-        long nowNs = transport.monotonicNs();
-        slowUntilNs = nowNs + Patience.MEMORY_NS + Math.max(0, nextTurnNs - nowNs);
-    }
-
-    /** A bid has had its receipt in good time, so any slow sign was one validator's, or a lie. */
     void onQuickReceipt() {
-        slowUntilNs = transport.monotonicNs();
         timedOut = ValidatorSet.NONE;
-        promptNs = slowUntilNs;
+        promptNs = transport.monotonicNs();
     }
 
-    void expect(long closeNs) {
-        closesNs.headSet(transport.wallNs() - AFTER_A_CLOSE_NS).clear();
-        closesNs.add(closeNs);
-    }
-
-    private boolean isNearAClose() {
-        Long closeNs = closesNs.ceiling(transport.wallNs() - AFTER_A_CLOSE_NS);
-        return closeNs != null && closeNs - transport.wallNs() < BEFORE_A_CLOSE_NS;
-    }
-
-    private boolean isAtAClose() {
-        Long closeNs = closesNs.ceiling(transport.wallNs() - HUSH_AFTER_NS);
-        return closeNs != null && closeNs - transport.wallNs() < HUSH_BEFORE_NS;
-    }
-
-    private boolean areDialsUnanswered() {
+    boolean areDialsUnanswered() {
         long nowNs = transport.monotonicNs();
         ValidatorSet unanswered = timedOut;
         for (Dial dial : underWay) {
@@ -157,6 +113,7 @@ public final class DialBudget {
             Dial next = waiting.removeLast();
             next.sinceNs = transport.monotonicNs();
             underWay.add(next);
+            budget.countDial();
             next.begin.accept(next);
         }
         while (!waiting.isEmpty() && transport.monotonicNs() - waiting.getFirst().sinceNs >= LONGEST_WAIT_NS) {
@@ -173,36 +130,45 @@ public final class DialBudget {
 
     /** Whether a dial would have to wait for its turn. */
     boolean isSpent() {
-        return isRationed() && (isHushed() || (!hasFreeConnections() && transport.monotonicNs() - nextTurnNs < 0));
+        return isRationed() && (isHushed() || (!hasFreeConnections() && budget.isInDebt()));
     }
 
     private boolean isRationed() {
-        return isSlow() && !transport.isClosed();
+        return routes.isSlow() && !transport.isClosed();
     }
 
     private boolean isHushed() {
-        return isAtAClose() && routes.isHeldInASlowCluster();
+        return (budget.isAroundAClose(HUSH_BEFORE_NS, HUSH_AFTER_NS) && routes.isHeldInASlowCluster())
+                || (budget.isAroundAClose(0, HUSH_AFTER_NS) && isConnected());
     }
 
+    /** Those that have just broken count too. Five in a row are seldom dead or liars, and after a crash most clients have lost one. */
     private boolean hasFreeConnections() {
-        return routes.count(Route::isOpen) + underWay.size() < FREE_CONNECTIONS && !areDialsUnanswered();
+        long nowNs = transport.monotonicNs();
+        int broken = isConnected() ? routes.count(route -> route.hasJustBroken(nowNs)) : 0;
+        return routes.count(Route::isOpen) + broken + underWay.size() < FREE_CONNECTIONS && !areDialsUnanswered();
+    }
+
+    private boolean isConnected() {
+        long nowNs = transport.monotonicNs();
+        return routes.count(route -> route.isHeardSince(nowNs - ALIVE_NS)) > 0;
     }
 
     private boolean takeTurn() {
-        long nowNs = transport.monotonicNs();
         if (!isRationed()) {
-            turns = nowNs - nextTurnNs > Patience.MEMORY_NS ? 0 : turns;
             return true;
         }
+        boolean hushed = isHushed();
+        if (wasHushed && !hushed) {
+            budget.defer();
+        }
+        wasHushed = hushed;
         if (isSpent()) {
             return false;
         }
-        if (hasFreeConnections()) {
-            return true;
+        if (!hasFreeConnections()) {
+            budget.borrowForADial(isConnected());
         }
-        boolean isConnected = routes.count(route -> route.isHeardSince(nowNs - ALIVE_NS)) > 0;
-        long gapNs = (isConnected ? GAP_NS : GAP_NS / 4) << Math.min(turns++, 2);
-        nextTurnNs = nowNs + transport.random().nextLong(gapNs / 2, gapNs * 3 / 2);
         return true;
     }
 }

@@ -28,9 +28,7 @@ public final class Probe {
     public static void start(Routes routes, int validator, BooleanSupplier matters, Runnable onGone) {
         Route route = routes.all().get(validator - 1);
         if (route.isOpen()) {
-            if (!route.isPinging()) {
-                routes.ping(route);
-            }
+            routes.pingInItsTurn(route);
             new Probe(routes, route, matters, onGone).lookLater();
         }
     }

@@ -41,9 +41,11 @@ public final class ReadPace {
     }
 
     private final Transport transport;
+    private final Budget budget;
 
-    public ReadPace(Transport transport) {
-        this.transport = transport;
+    public ReadPace(Routes routes) {
+        this.transport = routes.transport();
+        this.budget = routes.budget;
     }
 
     /**
@@ -56,6 +58,7 @@ public final class ReadPace {
         long gapNs = TimeUnit.MILLISECONDS.toNanos(
                 Math.min(why.firstGapMs << doublings, Math.max(LONGEST_GAP_MS, 2 * why.firstGapMs)));
         long spreadNs = doublings == 0 ? 0 : gapNs / 8;
-        return transport.after(gapNs + transport.random().nextLong(-spreadNs, spreadNs + 1), request);
+        gapNs += transport.random().nextLong(-spreadNs, spreadNs + 1);
+        return why == Why.ENDED ? transport.after(gapNs, request) : budget.readAfter(gapNs, request);
     }
 }

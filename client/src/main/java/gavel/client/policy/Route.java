@@ -46,8 +46,10 @@ final class Route {
     private long blamedNs;
     private boolean named;
     private long namedNs;
-    private boolean hasSaidSlow;
-    private long saidSlowNs;
+    private long toldNs;
+    private long toldAtNs;
+    private boolean hasRefused;
+    private boolean broke;
     private int entriesInFlight;
     private long roundTripNs = Long.MAX_VALUE;
 
@@ -82,15 +84,29 @@ final class Route {
         return blamed.compareTo(plain) > 0 ? blamed : plain;
     }
 
-    /** It has refused a copy because its own receipts are slow. */
-    void saidSlow(long nowNs) {
-        hasSaidSlow = true;
-        saidSlowNs = nowNs;
+    /** It says that its own receipts take so long. */
+    void told(long waitNs, boolean inARefusal, long nowNs) {
+        hasRefused = inARefusal;
+        toldNs = waitNs;
+        toldAtNs = nowNs;
     }
 
-    /** Whether it did so just now. An honest one would do so again, and a liar is no use. */
-    boolean hasSaidSlow(long nowNs) {
-        return hasSaidSlow && nowNs - saidSlowNs < Deadline.LONG_NS;
+    /** Whether it told that in refusing a request. */
+    boolean hasRefused() {
+        return hasRefused;
+    }
+
+    long toldNs() {
+        return toldNs;
+    }
+
+    long toldAtNs() {
+        return toldAtNs;
+    }
+
+    /** Whether its connection was open, and has ended of late by no wish of the client's. */
+    boolean hasJustBroken(long nowNs) {
+        return broke && !isLinked() && nowNs - blamedNs < GRUDGE_NS;
     }
 
     boolean isNamed(long nowNs) {
@@ -158,6 +174,7 @@ final class Route {
     }
 
     void ended(Grade why, long nowNs) {
+        broke = why == Grade.FAILED && (broke || isOpen());
         state = State.CLOSED;
         pinging = false;
         owing = false;

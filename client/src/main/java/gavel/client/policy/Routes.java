@@ -40,6 +40,7 @@ public final class Routes {
     final Outage outage = new Outage();
     final Backlog backlog;
     final Window window;
+    final Budget budget;
     final DialBudget dials;
 
     private final Cluster cluster;
@@ -77,11 +78,16 @@ public final class Routes {
         this.transport = transport;
         this.slowUntilNs = transport.monotonicNs();
         this.laggingUntilNs = slowUntilNs;
+        this.budget = new Budget(transport);
         this.dials = new DialBudget(this, transport);
         this.backlog = new Backlog(transport);
         this.window = new Window(cluster.size());
         this.routes =
                 IntStream.rangeClosed(1, cluster.size()).mapToObj(Route::new).toList();
+    }
+
+    public Budget budget() {
+        return budget;
     }
 
     public DialBudget dials() {
@@ -90,7 +96,7 @@ public final class Routes {
 
     /** Whether a close is near, and the whole cluster seems short of time. Nothing should then be sent that can wait. */
     public boolean isSlow() {
-        return dials.isSlow();
+        return budget.isNearAClose() && (budget.isTight() || dials.areDialsUnanswered());
     }
 
     /** Dials unless there is a connection, and notes that it is wanted. */
@@ -168,8 +174,13 @@ public final class Routes {
         long calmNs = calmNoticeNs();
         long expectedNs = TimeUnit.MILLISECONDS.toNanos(expectedMs);
         long busyNs = isBusy() ? Math.clamp(expectedNs, calmNs * 3 / 2, calmNs * 5 / 2) : 0;
-        long slowNs = isSlow() ? Math.min(Math.min(expectedNs, untilCloseNs) / 2, DialBudget.SLOW_NS) : 0;
-        return Math.max(notice.ns(roundTripNs, transport.monotonicNs()), Math.max(busyNs, slowNs));
+        long slowNs = isSlow() ? Math.min(Math.min(expectedNs, untilCloseNs) / 2, Budget.SLOW_NS) : 0;
+        slowNs = untilCloseNs <= 0 && (isBusy() || isSlow()) ? Budget.SLOW_NS : slowNs;
+        long nowNs = transport.monotonicNs();
+        // A crash that resets connections leaves no silent ones, and its survivors are short of time.
+        boolean hasCrashed = untilCloseNs < PEAK_NS && count(route -> route.hasJustBroken(nowNs)) > 0;
+        long thinnedNs = hasCrashed ? Math.min(Math.abs(untilCloseNs) / 3, trustNs()) : 0;
+        return Math.max(Math.max(notice.ns(roundTripNs, nowNs), thinnedNs), Math.max(busyNs, slowNs));
     }
 
     long calmNoticeNs() {
@@ -190,7 +201,8 @@ public final class Routes {
     long worthLeavingNs() {
         long nowNs = transport.monotonicNs();
         boolean hasChoice = count(route -> route.isOpen() && !route.isSilent(nowNs)) > 1;
-        return hasChoice ? receiptNs() - roundTripNs : 0;
+        // Where all are slow, a refusal would only double the bid's packets.
+        return !hasChoice ? 0 : budget.isTight() ? Attempt.ANY_WAIT_NS : receiptNs() - roundTripNs;
     }
 
     long receiptNs() {
@@ -241,11 +253,14 @@ public final class Routes {
         return count(route -> !except.has(route.validator) && route.grade(nowNs).compareTo(Grade.BUSY) < 0) > 0;
     }
 
-    /** Whether the connections outside {@code except} that answer have all just refused a copy, and there are some. */
-    boolean haveAllSaidSlow(ValidatorSet except) {
+    /** How long until some connection outside {@code except} that answers is worth a copy. It is 0 if there is none. */
+    long untilWorthACopyNs(ValidatorSet except, long ageNs) {
         long nowNs = transport.monotonicNs();
-        Predicate<Route> answers = route -> route.isOpen() && isHope(route, except, nowNs);
-        return count(answers) > 0 && count(answers.and(route -> !route.hasSaidSlow(nowNs))) == 0;
+        return routes.stream()
+                .filter(route -> route.isOpen() && isHope(route, except, nowNs))
+                .mapToLong(route -> budget.untilWorthACopyNs(route, ageNs))
+                .min()
+                .orElse(0);
     }
 
     /** Not if every connection is silent, or more than may be gone. A handshake would add to everyone's trouble. */
@@ -268,8 +283,8 @@ public final class Routes {
         }
         outlookNs = nowNs;
         expectedMs = outlook.waitMs();
-        if (TimeUnit.MILLISECONDS.toNanos(expectedMs) > DialBudget.SLOW_NS) {
-            dials.onSlowSign();
+        if (TimeUnit.MILLISECONDS.toNanos(expectedMs) > Budget.SLOW_NS) {
+            budget.onSlowSign();
         }
         for (Route route : routes) {
             if (!route.equals(from)) {
@@ -286,7 +301,7 @@ public final class Routes {
     /** Whether a validator that answers has a bid, and the latest to take one said that receipts are very slow. */
     boolean isHeldInASlowCluster() {
         long nowNs = transport.monotonicNs();
-        return TimeUnit.MILLISECONDS.toNanos(expectedMs) > DialBudget.SLOW_NS
+        return TimeUnit.MILLISECONDS.toNanos(expectedMs) > Budget.SLOW_NS
                 && count(route -> route.isOpen() && route.entriesInFlight() > 0 && !route.isSilent(nowNs)) > 0;
     }
 
@@ -387,11 +402,8 @@ public final class Routes {
         long nowNs = transport.monotonicNs();
         boolean hasUnnamed = count(route -> isHope(route, except, nowNs) && !route.isNamed(nowNs)) > 0;
         for (Route route : routes) {
-            if (route.isOpen()
-                    && !route.isPinging()
-                    && !except.has(route.validator)
-                    && !(hasUnnamed && route.isNamed(nowNs))) {
-                ping(route);
+            if (route.isOpen() && !except.has(route.validator) && !(hasUnnamed && route.isNamed(nowNs))) {
+                pingInItsTurn(route);
             }
         }
         if (!isServedSlowly()
@@ -410,7 +422,13 @@ public final class Routes {
         return route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator);
     }
 
-    void ping(Route route) {
+    void pingInItsTurn(Route route) {
+        if (route.isOpen() && !route.isPinging() && budget.take(Budget.Use.PING)) {
+            ping(route);
+        }
+    }
+
+    private void ping(Route route) {
         route.pinged(transport.monotonicNs());
         route.expectBy(transport.monotonicNs() + pongNs());
         transport.ping(route.validator);
@@ -437,8 +455,8 @@ public final class Routes {
     }
 
     private void noteLag(long waitNs) {
-        if (waitNs > DialBudget.SLOW_NS + roundTripNs) {
-            dials.onSlowSign();
+        if (waitNs > Budget.SLOW_NS + roundTripNs) {
+            budget.onSlowSign();
         }
         if (waitNs > 2 * calmNoticeNs()) {
             laggingUntilNs = remembered(laggingUntilNs, waitNs);

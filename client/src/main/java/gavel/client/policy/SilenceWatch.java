@@ -61,6 +61,9 @@ public final class SilenceWatch {
         /** An answer is overdue or a pong was late, though the connection works. */
         void onOverdue();
 
+        /** Pays for a ping, if the client's budget can. */
+        boolean mayPing();
+
         void ping();
 
         /** Completes on the client's thread. */
@@ -73,6 +76,7 @@ public final class SilenceWatch {
     private Timer timer = Timer.NONE;
     private long lookNs;
     private long heardNs;
+    private long datagramNs;
     private long pingedNs;
     private boolean pinged;
     private boolean dialling;
@@ -89,6 +93,7 @@ public final class SilenceWatch {
         this.redials = redials;
         this.connection = connection;
         this.heardNs = transport.monotonicNs();
+        this.datagramNs = heardNs;
     }
 
     /** The other may only have been slow. Each replacement doubles the patience, so that a long transfer ends at last. */
@@ -125,6 +130,11 @@ public final class SilenceWatch {
             lagAtNs = heardNs;
             lookBy(heardNs);
         }
+    }
+
+    /** It says nothing of the stream, but a slow cluster need not be asked about that. */
+    public void onDatagram() {
+        datagramNs = transport.monotonicNs();
     }
 
     /** Another of the client's connections has died, and they tend to die together. */
@@ -168,7 +178,9 @@ public final class SilenceWatch {
         }
         if (leftNs > 0) {
             lookBy(nowNs + leftNs);
-        } else if (isHeardSince(nowNs - SILENCE_WHILE_SLOW_NS) && connection.isClusterSlow()) {
+        } else if (connection.isClusterSlow()
+                && (Math.min(nowNs - heardNs, nowNs - datagramNs) <= SILENCE_WHILE_SLOW_NS
+                        || (!pinged && !connection.mayPing()))) {
             lookBy(nowNs + BETWEEN_PINGS_NS);
         } else if (!pinged) {
             ping();

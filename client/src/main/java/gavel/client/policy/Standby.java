@@ -54,6 +54,9 @@ final class Standby implements Errands.Listener {
     }
 
     private void send(Attempt first, Route second) {
+        if (!routes.budget.take(Budget.Use.STANDBY)) {
+            return;
+        }
         route = second;
         asked = first.asked;
         waiting = true;
@@ -112,9 +115,7 @@ final class Standby implements Errands.Listener {
 
     private void ping() {
         if (waiting && route != null && delivery.isInDoubt()) {
-            if (route.isOpen() && !route.isPinging()) {
-                routes.ping(route);
-            }
+            routes.pingInItsTurn(route);
             var _ = routes.transport().after(routes.calmNoticeNs(), this::ping);
         } else {
             prodding = false;
@@ -124,7 +125,7 @@ final class Standby implements Errands.Listener {
     private Attempt taken() {
         if (attempt == null) {
             waiting = false;
-            attempt = new Attempt(delivery, routes, Objects.requireNonNull(route), asked, Attempt.STANDBY, false);
+            attempt = new Attempt(delivery, routes, Objects.requireNonNull(route), asked, Attempt.STANDBY, 0);
             attempt.route.used(asked.size(), attempt.sentNs);
             delivery.attempts.flying.add(attempt);
         }

@@ -64,7 +64,7 @@ public final class Upkeep {
 
     /** The client may bid in an auction that closes then. */
     public void expect(long closeNs) {
-        routes.dials.expect(closeNs);
+        routes.budget.expect(closeNs);
         long leftNs = closeNs - transport.wallNs();
         if (leftNs > 0 && closesNs.add(closeNs) && leftNs < SPARES_FROM_NS) {
             keepOpen();
@@ -115,8 +115,8 @@ public final class Upkeep {
                 routes.hangUp(route, Grade.FAILED);
             } else if (unused && surplus-- > 0) {
                 routes.hangUp(route, Grade.GOOD);
-            } else if (route.isOpen() && !route.isPinging() && ((near && unpinged) || route.isSilent(nowNs))) {
-                routes.ping(route);
+            } else if ((near && unpinged) || route.isSilent(nowNs)) {
+                routes.pingInItsTurn(route);
             }
         }
         int missing = near || kept ? wanted - linked().size() : 0;

@@ -83,7 +83,7 @@ final class Waiter {
         if (!isHeld()
                 || (holders <= routes.expendable()
                         && !routes.backlog.isInItsTurn(turn, delivery.startNs, troubleNs()))) {
-            long withinNs = holders == 0 ? 0 : isPassed() ? delivery.ageNs() : delivery.ageNs() / 2;
+            long withinNs = holders == 0 ? 0 : delivery.ageNs();
             Predicate<Route> wanted = route -> cornered ? !route.isLinked() : mayDial || route.isLinked();
             // Turning a bid away is quick and costs little rank, so one validator could be the best choice every time.
             if (!delivery.send(1, withinNs, wanted.and(route -> !route.hasHadItsTurn))) {
@@ -100,10 +100,12 @@ final class Waiter {
         long sinceNs = transport.monotonicNs() - askedNs;
         long leftNs = delivery.deadline.untilCloseNs() + sinceNs;
         long gapNs = routes.outage.gapNs(troubleNs(), leftNs - routes.trustNs(), transport.random());
-        delivery.rest(Math.min(gapNs, untilLastCallNs(leftNs)) - sinceNs, () -> {
+        long waitNs = Math.min(gapNs, untilLastCallNs(leftNs)) - sinceNs;
+        long untilWorthNs = attempts.holders() > 0 ? delivery.untilWorthACopyNs() : 0;
+        delivery.rest(untilWorthNs > 0 ? Math.min(waitNs, untilWorthNs) : waitNs, () -> {
             woken = false;
             noteTrouble();
-            delivery.sendOne();
+            delivery.resume();
         });
         routes.backlog.add(turn, this);
     }
@@ -136,7 +138,7 @@ final class Waiter {
                         || isPassed()
                         || (!isInOutage() && nowNs - askedNs > routes.trustNs()))) {
             woken = true;
-            delivery.sendOne();
+            delivery.resume();
         }
     }
 

@@ -9,6 +9,7 @@
  *       has them at a second validator, and its {@code Berth} holds them until a connection opens.
  *   <li>{@code Outage} spaces the tries while the whole cluster is in trouble. {@code Backlog} has a {@code Waiter}
  *       for each delivery meanwhile, and a {@code Convoy} carries them together.
+ *   <li>{@code Budget} pays for all that goes beyond a first request, and {@code DialBudget} holds the dials that wait for it.
  *   <li>{@code Routes} is the one table of what a client knows about each validator, and ranks them.
  *   <li>{@code Patience} says how long a notice and a receipt may take.
  *   <li>{@code Upkeep} opens connections before they are needed, and keeps them alive.
