@@ -13,7 +13,6 @@ import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -110,7 +109,7 @@ final class Request {
 
     /** A parameter of the path, or else of the query. */
     Optional<String> text(String name) {
-        return Optional.ofNullable(pathParameters.get(name)).or(() -> parse("the query", () -> query(name)));
+        return Optional.ofNullable(pathParameters.get(name)).or(() -> parse("the query", () -> Query.of(incoming.address()).get(name)));
     }
 
     /** A whole number from 0 to {@code most}. */
@@ -293,15 +292,6 @@ final class Request {
     static Problem logged(@Nullable Throwable bug) {
         LOG.error("a request failed", bug);
         return new Problem(Problem.Kind.BUG, "its log has the cause");
-    }
-
-    /** Names are matched whatever their case. The decoded query is not kept, since it takes many times its text. */
-    private Optional<String> query(String name) {
-        return new QueryStringDecoder(incoming.address())
-                .parameters().entrySet().stream()
-                        .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
-                        .map(parameter -> parameter.getValue().getFirst())
-                        .findFirst();
     }
 
     private static int number(String name, String text, int most) {
