@@ -95,7 +95,8 @@ final class BaseTable {
         products[position * Curve.POINT] = bits;
     }
 
-    private <E> void loadEntry(Field<E> field, Addend<E> to, int lane, int window, int digit) {
+    /** Puts x in the addend's minus, and y in its plus. */
+    <E> void loadEntry(Field<E> field, Addend<E> to, int lane, int window, int digit) {
         int at = window * WINDOW + Math.abs(digit) * Limbs.COUNT;
         long sign = digit >> 31 | 1;
         field.load(to.minus(), lane, table, at + X, sign);

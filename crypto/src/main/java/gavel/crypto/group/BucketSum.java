@@ -108,7 +108,7 @@ final class BucketSum<E> {
                 slices.stream().flatMap(List::stream).mapToInt(Run::bits).max().orElse(1);
         int parallel = Math.max(countReaching(slices.getFirst(), 0), bits / 4);
         BucketSum<?> sum = new BucketSum<>(fields.forCount(parallel), slices, bits);
-        return join(new Curve<>(fields.forCount(1)), sum.windowSums(slices), sum.width);
+        return new Curve<>(fields.forCount(1)).join(sum.windowSums(slices), sum.width);
     }
 
     /** At least one slice, and none longer than the first. Long scalars come first, so that fewer slices have any. */
@@ -160,22 +160,6 @@ final class BucketSum<E> {
             }
         }
         return best;
-    }
-
-    /** Horner's rule. It is one chain of doublings, so it gains nothing from lanes. */
-    private static <E> long[] join(Curve<E> curve, long[] windowSums, int width) {
-        Point<E> sum = curve.point();
-        Point<E> next = curve.point();
-        Addend<E> addend = curve.addend();
-        curve.setIdentity(sum);
-        for (int window = windowSums.length / Curve.POINT - 1; window >= 0; window--) {
-            curve.load(next, windowSums, window);
-            curve.prepare(addend, next);
-            curve.add(sum, addend, false, window > 0 ? width : 0);
-        }
-        long[] result = new long[Curve.POINT];
-        curve.store(sum, result, 0);
-        return result;
     }
 
     private long[] windowSums(List<List<Run>> slices) {

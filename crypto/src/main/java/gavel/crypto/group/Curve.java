@@ -128,6 +128,25 @@ final class Curve<E> {
         }
     }
 
+    /**
+     * The sum of stored points, each of which weighs 2^width times the one before, by Horner's rule. It is one chain, so it gains
+     * nothing from lanes.
+     */
+    long[] join(long[] points, int width) {
+        Point<E> sum = point();
+        Point<E> next = point();
+        Addend<E> addend = addend();
+        setIdentity(sum);
+        for (int at = points.length / POINT - 1; at >= 0; at--) {
+            load(next, points, at);
+            prepare(addend, next);
+            add(sum, addend, false, at > 0 ? width : 0);
+        }
+        long[] result = new long[POINT];
+        store(sum, result, 0);
+        return result;
+    }
+
     /** Loads consecutive stored points from {@code first} on. Lanes past the end repeat the last point. */
     void load(Point<E> p, long[] points, int first) {
         for (int lane = 0; lane < lanes; lane++) {

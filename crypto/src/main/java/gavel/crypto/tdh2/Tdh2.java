@@ -102,8 +102,10 @@ public final class Tdh2 {
         FixedBase second = group.fixedBase(SECOND_GENERATOR);
         int count = r.size();
 
-        Elements u = multiples(group.generator(), r);
-        Elements k = multiples(group.fixedBase(key.key()), r);
+        List<Elements> ofR = multiples(List.of(group.generator(), group.fixedBase(key.key()), second), r);
+        Elements u = ofR.get(0);
+        Elements k = ofR.get(1);
+        Elements uBar = ofR.get(2);
         List<byte[]> bodies = IntStream.range(0, count)
                 .mapToObj(i -> masker.body(i, u.get(i), k.get(i)))
                 .toList();
@@ -113,9 +115,9 @@ public final class Tdh2 {
         List<Scalar> s = IntStream.range(0, count)
                 .mapToObj(i -> nonce.apply(r.get(i), labels.get(i)))
                 .toList();
-        Elements uBar = multiples(second, r);
-        Elements w = multiples(group.generator(), s);
-        Elements wBar = multiples(second, s);
+        List<Elements> ofS = multiples(List.of(group.generator(), second), s);
+        Elements w = ofS.get(0);
+        Elements wBar = ofS.get(1);
 
         List<Ciphertext> sealed = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
@@ -211,7 +213,19 @@ public final class Tdh2 {
     }
 
     static Elements multiples(FixedBase base, List<Scalar> secrets) {
-        return Elements.ofTwice(base.multiply(secrets.stream().map(Scalar::half).toList()));
+        return multiples(List.of(base), secrets).getFirst();
+    }
+
+    /** They are encoded together, which takes one inverse for all. */
+    private static List<Elements> multiples(List<FixedBase> bases, List<Scalar> secrets) {
+        List<Scalar> halves = secrets.stream().map(Scalar::half).toList();
+        Elements all = Elements.ofTwice(Group.standard()
+                .concat(bases.stream().map(base -> base.multiply(halves)).toList()));
+        int count = secrets.size();
+        return IntStream.range(0, bases.size())
+                .mapToObj(base -> all.select(
+                        IntStream.range(base * count, (base + 1) * count).toArray()))
+                .toList();
     }
 
     /** Only the last part varies in length, so the parts need no separators. */

@@ -93,6 +93,9 @@ public final class TimingLeaks {
                     s -> points.multiply(s).encode()));
             cases.add(new Case(
                     "sign: nonce's point" + on, false, s -> edwards.multiplyBase(Collections.nCopies(count, s))));
+            if (count > 1) {
+                cases.add(new Case("sign: a lone nonce's point" + on, false, s -> edwards.multiplyBase(List.of(s))));
+            }
             cases.add(new Case("control: public combination" + on, true, s -> points.multiplyPublic(s)));
         }
         return cases;

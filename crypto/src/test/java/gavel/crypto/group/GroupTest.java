@@ -75,7 +75,11 @@ class GroupTest {
         List<Scalar> scalars = awkwardScalars();
         List<Element> points = elements(3);
         assertAgree(g -> g.generator().multiply(scalars));
+        // Enough uses for a table, which a few scalars read in a way of their own.
+        group.generator().multiply(scalars(100));
         for (Scalar scalar : scalars) {
+            assertAgree(g -> g.generator().multiply(List.of(scalar)));
+            assertAgree(g -> g.generator().multiply(List.of(Scalar.ONE, scalar, scalar.negate())));
             List<Element> expected = SODIUM.decode(points).multiply(scalar).elements();
             Points decoded = group.decode(points);
             assertThat(decoded.multiply(scalar).elements()).isEqualTo(expected);

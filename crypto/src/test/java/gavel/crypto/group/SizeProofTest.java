@@ -30,6 +30,7 @@ class SizeProofTest {
         BaseTable table = new BaseTable((PointBatch) decoded);
         assertSizeOne(table.multiply(field, new Digits(scalars), 40));
         assertSizeOne(BaseTable.multiplyEach(field, Collections.nCopies(40, table), new Digits(scalars)));
+        assertSizeOne(new SpreadTable<>(field, table).multiply(field, field, new Digits(scalars), 2));
         List<Points> results = List.of(
                 decoded,
                 decoded.add(decoded),
