@@ -92,7 +92,8 @@ public final class Vouchers {
             word.awaited = Math.max(number, replica.lane(lane).firmHeight());
             word.awaitedSinceNs = nowNs;
         }
-        if (nowNs - word.awaitedSinceNs > Timer.VOUCH_WAIT.ns()) {
+        // One more checker takes the place of one that is late. If all stepped in at once, a slow shard would have thrice the work.
+        if (nowNs - word.awaitedSinceNs > Timer.VOUCH_WAIT.ns() * (1 + turn(lane)) / 2) {
             word.distrustedUntilNs = nowNs + Timer.VOUCH_DISTRUST.ns();
             return false;
         }
@@ -140,15 +141,22 @@ public final class Vouchers {
         }
     }
 
-    /** The checkers are the lane's owner and those after it, passing over the silent. */
     boolean isChecker(LaneId lane) {
+        return turn(lane) == 0;
+    }
+
+    /**
+     * The checkers, whose turn is 0, are the lane's owner and those after it, passing over the silent. The rest stand in for them
+     * in the same order, from 1.
+     */
+    int turn(LaneId lane) {
         int ahead = 0;
         for (int other = lane.owner();
                 other != self.validator();
                 other = other % self.cluster().size() + 1) {
             ahead += self.liveness().voting(other) ? 1 : 0;
         }
-        return ahead < self.cluster().overlap();
+        return Math.max(0, ahead + 1 - self.cluster().overlap());
     }
 
     private LaneMessage.Vouch message(boolean behind) {
