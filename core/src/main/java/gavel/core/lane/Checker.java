@@ -39,6 +39,20 @@ public final class Checker implements FirmLanes {
     /** Computing an entry's slot costs about so many times less than checking its signature. */
     private static final int VOUCHED_PER_CHECKED = 8;
 
+    /**
+     * A backlog is checked in longer jobs, up to so many times the usual. A key that comes twice in a job costs only once, and that
+     * is over half of a check.
+     */
+    private static final int LONGEST_JOB = 4;
+
+    /** Each worker still gets several jobs, so that they end together. */
+    private static final int BACKLOG_PER_JOB = 4;
+
+    private record Ready(int turn, StampedBatch batch) {
+        static final Comparator<Ready> ORDER =
+                Comparator.comparingInt(Ready::turn).thenComparingLong(ready -> ready.batch.stampNs());
+    }
+
     /** One job's batches. */
     private static final class Load {
         final List<StampedBatch> unchecked = new ArrayList<>();
@@ -51,15 +65,18 @@ public final class Checker implements FirmLanes {
         List<CheckedBatch> checked = List.of();
 
         private final int fullWeight;
+        private final int times;
         private int weight;
 
-        Load(int entries) {
-            this.fullWeight = entries * VOUCHED_PER_CHECKED;
+        /** It has room for {@code times} as many unchecked entries, but for no more vouched ones, so its memory stays bounded. */
+        Load(int entries, int times) {
+            this.fullWeight = times * entries * VOUCHED_PER_CHECKED;
+            this.times = times;
         }
 
         void add(StampedBatch batch, boolean isVouched) {
             (isVouched ? vouched : unchecked).add(batch);
-            weight += batch.header().count() * (isVouched ? 1 : VOUCHED_PER_CHECKED);
+            weight += batch.header().count() * (isVouched ? times : VOUCHED_PER_CHECKED);
         }
 
         boolean isEmpty() {
@@ -219,16 +236,20 @@ public final class Checker implements FirmLanes {
 
     /**
      * Takes the earliest batches of all lanes. After a start that reads the disk in the order in which it was written, finds each
-     * link's target before the link, and leaves the latest entries in memory.
+     * link's target before the link, and leaves the latest entries in memory. But a process that cannot keep up stands in for others
+     * last, since its peers wait for its word on its own share of the lanes.
      *
      * @param isDue whether to check the batch with this number, which lacks the peers' word
      */
     private Load take(BiPredicate<LaneId, Integer> isDue) {
-        Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
-        Queue<StampedBatch> ready = new PriorityQueue<>(Comparator.comparingLong(StampedBatch::stampNs));
+        int least = self.host().threshold(Threshold.CHECKER_JOB);
+        Load load = new Load(
+                least,
+                Math.clamp(behind() / least / (BACKLOG_PER_JOB * self.host().workers()), 1, LONGEST_JOB));
+        Queue<Ready> ready = new PriorityQueue<>(Ready.ORDER);
         replica.lanes().forEach(lane -> nextReady(lane.id(), isDue).ifPresent(ready::add));
         while (!load.isFull() && !ready.isEmpty()) {
-            StampedBatch batch = ready.remove();
+            StampedBatch batch = ready.remove().batch();
             LaneId lane = batch.header().lane();
             boolean vouched = vouchers.cover(lane, ++of(lane).started);
             if (vouched) {
@@ -241,9 +262,13 @@ public final class Checker implements FirmLanes {
         return load;
     }
 
-    private Optional<StampedBatch> nextReady(LaneId lane, BiPredicate<LaneId, Integer> isDue) {
+    private Optional<Ready> nextReady(LaneId lane, BiPredicate<LaneId, Integer> isDue) {
         int number = of(lane).started + 1;
-        return replica.lane(lane).firm(number).filter(_ -> vouchers.cover(lane, number) || isDue.test(lane, number));
+        boolean vouched = vouchers.cover(lane, number);
+        return replica.lane(lane)
+                .firm(number)
+                .filter(_ -> vouched || isDue.test(lane, number))
+                .map(batch -> new Ready(vouched ? 0 : vouchers.turn(lane), batch));
     }
 
     private void finish(Load load) {

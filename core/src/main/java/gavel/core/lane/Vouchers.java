@@ -92,7 +92,8 @@ public final class Vouchers {
             word.awaited = Math.max(number, replica.lane(lane).firmHeight());
             word.awaitedSinceNs = nowNs;
         }
-        // One more checker takes the place of one that is late. If all stepped in at once, a slow shard would have thrice the work.
+        // One more checker takes the place of one that is late. If all stepped in at once, a slow shard would have
+        // thrice the work.
         if (nowNs - word.awaitedSinceNs > Timer.VOUCH_WAIT.ns() * (1 + turn(lane)) / 2) {
             word.distrustedUntilNs = nowNs + Timer.VOUCH_DISTRUST.ns();
             return false;

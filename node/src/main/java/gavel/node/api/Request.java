@@ -109,7 +109,8 @@ final class Request {
 
     /** A parameter of the path, or else of the query. */
     Optional<String> text(String name) {
-        return Optional.ofNullable(pathParameters.get(name)).or(() -> parse("the query", () -> Query.of(incoming.address()).get(name)));
+        return Optional.ofNullable(pathParameters.get(name))
+                .or(() -> parse("the query", () -> Query.of(incoming.address()).get(name)));
     }
 
     /** A whole number from 0 to {@code most}. */
