@@ -1,6 +1,6 @@
 # One order in a folder, and the later word between machines
 
-**Decision.** A folder numbers its instructions, and dates order only different folders. A change stays with its bid by stating the lot's curve again.
+**Decision.** A folder numbers its instructions, and dates order only different folders.
 This replaces what [the order of instructions](order-of-instructions.md) says of a folder's own words and of the desk, and what [direct instructions](direct-instructions.md#the-date) says of their date.
 
 ## The problem
@@ -42,32 +42,17 @@ So up to 5 s a held-up call reads first and gives way to what it finds, and afte
 
 ## A change and its bid
 
-Another machine's earlier book can land after a change, and move the bid to another line. All options but the last were only argued.
-
-| option | why not |
-| --- | --- |
-| The tally follows the bid | It is 5.0.0's marks and conditions again, and an unnamed step has no identity but its amount. |
-| A book reads before its commit, and gives way | Direct books and TypeScript's would need a read, in the rush too. |
-| The change is a set that restates the curve | A withdrawal would take two round trips, need room for bids, and never be sent again. |
-| The curve is restated together with the change | Two colleagues who change different steps in the same moment would undo each other nearly every time. |
-| The change goes alone. After the read that follows, the other steps are restated with its date, and then the lot is swept | Chosen. The change acts as soon as before, each part is harmless alone, and that read shows a colleague's change. |
-
-If that read shows a book beneath the change, the curve is the one that was shown. That choice goes by sets and references, and never by an amount.
-A folder's own book is waited for. If it stays without a commit and would move the bid, the change stops.
+The first design stated the lot's other bids again after each change. It undid colleagues' changes, and [tied changes](tied-changes.md) have replaced it.
 
 A border's book needed a sweep that counts with its commit, so edition V7 lets a member sweep its lot. A sweep sent beside the set would have cost every unchanged row its rank.
 
 ## What it costs
 
 - An instruction takes about ten more system calls, and waits up to 5 s behind a paused one.
-- A change by reference, by description or from the page takes an entry for each other bid on its lot and one more, and up to three more round trips before its answer. That does not hold for a line that follows from a reference.
-- Such a change ends an earlier instruction for its lot that has yet to arrive, a colleague's change of another step included. Its sender is told if it is still waiting, unless it is direct. One that [lands meanwhile](bugs/change-undoes-a-colleagues.md) is kept.
 - A border's book takes up to one more entry for each lot.
 - A program that is killed while its stopwatch gains can leave a date up to 20 s ahead, where it was 1 s.
 
 ## What remains
 
 - A row that stands already is no instruction. Sealing it again would let a retry of an old file override a later change, and a file could no longer be sent twice for nothing.
-- A step whose line follows from its reference is not restated, so it comes back if a late book gives that reference a numbered line.
-- The curve is not restated if it has over 100 other steps, a bid that waits since a postponement, or an amount that the folder cannot read.
 - A waiting instruction from the page is tied to what the page showed, so it still stops for another desk's earlier change.

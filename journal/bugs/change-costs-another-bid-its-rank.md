@@ -8,4 +8,4 @@
 
 **Fix.** It states the bid beneath the later word too. That costs one entry for each such line.
 
-**Test.** `CurveTest`.
+**Since then** [tied changes](../tied-changes.md) have replaced the restating, and its test. `BesideAChangeTest` has what remains.

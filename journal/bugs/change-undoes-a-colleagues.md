@@ -12,4 +12,4 @@
 
 **Still open.** A word that lands after that read stays covered, and so does any if the changing program stops first. A direct or resent one is then lost without a message.
 
-**Tests.** `CurveTest`, and two marked tests in `BesideAChangeTest`.
+**Since then** [tied changes](../tied-changes.md) have replaced the restating, and its test. `BesideAChangeTest` has what remains.

@@ -6,6 +6,7 @@ import { type TestContext, test } from "node:test";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { Clock } from "../src/client/clock.ts";
 import { Delivery } from "../src/client/delivery.ts";
+import { allFollowed } from "../src/client/following.ts";
 import * as gavel from "../src/client/index.ts";
 import { noteReceipt } from "../src/client/links.ts";
 import { ownLines } from "../src/client/own-lines.ts";
@@ -468,4 +469,24 @@ test("one holder in a quorum is enough, a liar adds nothing, and no receipt mean
     ]),
     [[1, 50n, 1, "unconfirmed"]],
   );
+});
+
+test("a tied change acts on the line that Java finds for it", () => {
+  const digits = (revision: number) => revision.toString(16).padStart(16, "0");
+  const word = { lot: 0, withdrawal: false, depositCents: 0n, amountCents: undefined, line: 1, slot: "" };
+  for (const { entries, books, lines } of vectors.moves) {
+    const words = entries.map((entry: { revision: number; inSet: boolean; cents: number }) => ({
+      ...word,
+      ...entry,
+      slot: digits(entry.revision).padEnd(64, "0"),
+      tag: digits(entry.inSet ? entry.revision : 0),
+      amountCents: entry.cents < 0 ? undefined : BigInt(entry.cents),
+    }));
+    const commits = books.map((revision: number) => ({ ...word, revision, tag: digits(revision), sweeps: true }));
+    const acting = allFollowed([...words, ...commits]).slice(0, words.length);
+    assert.deepEqual(
+      acting.map(({ line }) => line),
+      lines,
+    );
+  }
 });

@@ -27,6 +27,7 @@ const BID = 1;
 const WITHDRAWAL = 2;
 const COMMIT = 3;
 // Flags that are added to a kind.
+const TIED = 8;
 const SWEEP = 16;
 const CONDITIONAL = 32;
 const SUCCESSOR = 64;
@@ -64,13 +65,15 @@ export interface Header {
   tag: Hex;
   /** Whether it is a withdrawal that also ends its lot's earlier bids, or a commit that ends all of the account's. */
   sweeps?: boolean;
+  /** In a tied change, the revision of the bid that it means. It follows that bid if an earlier book has moved it. */
+  tiedTo?: number;
   /** In a conditional change, the revision of the bid that its sender saw. */
   seen?: number;
   /** Whether that is about a new bid, which follows a conditional withdrawal. */
   successor?: boolean;
 }
 
-const kindOf = (bytes: Uint8Array) => (bytes[KIND_AT] ?? 0) & ~(SWEEP | CONDITIONAL | SUCCESSOR);
+const kindOf = (bytes: Uint8Array) => (bytes[KIND_AT] ?? 0) & ~(TIED | SWEEP | CONDITIONAL | SUCCESSOR);
 const has = (bytes: Uint8Array, flag: number) => ((bytes[KIND_AT] ?? 0) & flag) !== 0;
 
 export function lineDigits(line: Line): Hex {
@@ -106,7 +109,7 @@ export function datedHeader({
   depositCents,
   mark,
   sweeps,
-}: Omit<Header, "tag" | "seen">): Uint8Array {
+}: Omit<Header, "tag" | "seen" | "tiedTo">): Uint8Array {
   const header = bareHeader(lot, key, depositCents);
   header[KIND_AT] = (withdrawal ? WITHDRAWAL : BID) + (sweeps ? SWEEP : 0);
   header.set(long.encode(BigInt(revision)), REVISION_AT);
@@ -161,6 +164,7 @@ export function headerOf({ bytes, slot }: Entry): Header {
     mark: bytesToHex(bytes.subarray(MARK_AT, U_AT)),
     tag: bytesToHex(bytes.subarray(TAG_AT, LINE_AT)),
     ...(has(bytes, SWEEP) && { sweeps: true }),
+    ...(has(bytes, TIED) && { tag: NO_TAG, tiedTo: Number(fields.getBigUint64(TAG_AT)) }),
     ...(has(bytes, CONDITIONAL) && {
       tag: NO_TAG,
       successor: has(bytes, SUCCESSOR),

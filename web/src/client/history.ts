@@ -7,7 +7,7 @@ export type Word = Pick<Header, "lot" | "line" | "revision" | "withdrawal" | "de
   slot: Hex;
   amountCents: bigint | undefined;
   megawatts?: number;
-} & Partial<Pick<Header, "tag" | "mark" | "sweeps" | "seen" | "successor">>;
+} & Partial<Pick<Header, "tag" | "mark" | "sweeps" | "tiedTo" | "seen" | "successor">>;
 
 export interface LineHistory<W extends Word> {
   /** The line's last word, which is a bid or a withdrawal. */

@@ -2,6 +2,7 @@
 import { contentOf } from "./content.ts";
 import { commitOf, type Entry, headerOf } from "./entry.ts";
 import { cutOff } from "./false-links.ts";
+import { allFollowed } from "./following.ts";
 import { overLimit } from "./limit.ts";
 import { type LineValue, lineValues } from "./lines.ts";
 import type { AuctionInfo, Listing } from "./records.ts";
@@ -20,7 +21,7 @@ export function ownLines(
 ): OwnLine[] {
   const { entries, placed, receipts } = read;
   // Also the members of a set that has no commit yet, since that may still come.
-  for (const entry of entries) {
+  for (const entry of entries.filter((each) => !placed.has(each) || headerOf(each).tiedTo === undefined)) {
     sealer.see(entry);
   }
   const keys = sealer.keysOf(entries);
@@ -28,7 +29,10 @@ export function ownLines(
     const { amountCents, megawatts } = contentOf(entry, keys.get(entry)) ?? {};
     return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: receipts.get(proof)?.rank };
   };
-  const own = [...placed].map(([entry, proof]) => opened(entry, proof));
+  const own = allFollowed([...placed].map(([entry, proof]) => opened(entry, proof)));
+  for (const change of own.filter(({ tiedTo }) => tiedTo !== undefined)) {
+    sealer.see(change);
+  }
   const hasMarks = info.edition === "v5";
   const unlimited = (some: OwnEntry[]) => lineValues(some, undefined, hasMarks);
   own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));

@@ -301,9 +301,11 @@ export class Sealer {
   }
 
   /** Makes sure that what it seals next on the entry's line overrides that entry. Returns its header. */
-  see(entry: Entry): Header {
+  see(entry: Entry & { line?: Line }): Header {
     check(entry.auction === this.auction, "to change a bid, pass an entry of this auction, not its slot");
-    const header = headerOf(entry);
+    const written = headerOf(entry);
+    // A tied change that was read has the line on which it acts.
+    const header = written.tiedTo === undefined ? written : { ...written, line: entry.line ?? written.line };
     const unchecked = entry.unchecked ?? dateChecks.get(entry.bytes);
     if (!commitOf(entry)) {
       this.sightings.add((seen) => seen.note(header), unchecked);

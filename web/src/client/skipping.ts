@@ -29,9 +29,11 @@ export interface Own {
 
 const isBook = (entry: Entry) => commitOf(entry) !== undefined && headerOf(entry).sweeps;
 
-/** Before 6.0.0, any book may have withdrawn an undated bid, and a conditional change depends on all since what it saw. */
+/** Any book may have withdrawn an undated bid, and a tied or conditional change depends on all since what it saw. */
 const bearsOnNothingBelow = (since: number, entries: Entry[]) =>
-  entries.map(headerOf).every(({ revision, seen = since }) => revision > 0 && (revision < since || seen >= since));
+  entries
+    .map(headerOf)
+    .every(({ revision, tiedTo = since, seen = tiedTo }) => revision > 0 && (revision < since || seen >= since));
 
 async function readSince(source: Source, since: number, known?: Entry[]): Promise<Own> {
   const entries = known ?? (await source.entries(since));

@@ -23,24 +23,22 @@ class MarketTest extends Market {
         ok(
                 "bid send %s",
                 file("bids", "lot;amount;deposit;reference\nnorth;150,25;;=a\nnorth;390;;b\nsouth;1.200,10;2 000;c\n"));
-        // It states the lot's other bid again, and sweeps what is older, which makes two more rows.
         ok("bid withdraw b");
         ok("bid replace c 1100.07");
         assertThat(run("auction results").exit()).isEqualTo(Exit.UNAVAILABLE.code());
         ok("bid receipt =a --out %s", folder.resolve("receipt.json"));
 
         assertThat(ok("auction results --wait --csv"))
-                .contains("north,sold,day,150.25,100.00,5,", "south,sold,day,1100.07,");
+                .contains("north,sold,day,150.25,100.00,3,", "south,sold,day,1100.07,");
         assertThat(ok("exchange settlement --csv")).contains("\nday,2,1250.32,");
         assertThat(json("account winnings").path("owed").asText()).isEqualTo("1250.32");
         assertThat(ok("account winnings --csv")).contains("lot,price,slot,auction,version");
         assertThat(json("account show").path("free").asText()).isEqualTo("8749.68");
         JsonNode list = json("bid list");
-        assertThat(list.findValuesAsText("state"))
-                .containsExactly("replaced", "revealed", "withdrawn", "replaced", "revealed");
+        assertThat(list.findValuesAsText("state")).containsExactly("revealed", "withdrawn", "replaced", "revealed");
         assertThat(list.findValuesAsText("status")).containsExactly("won", "won");
         assertThat(ok("bid list --csv")).contains(",'=a,");
-        assertThat(ok("auction rows north")).contains("withdrawn", "applied", "5 rows");
+        assertThat(ok("auction rows north")).contains("withdrawn", "applied", "3 rows");
         assertThat(run("bid place north 200")).returns(Exit.FAILED.code(), Ran::exit);
     }
 

@@ -3,11 +3,9 @@ package gavel.oracle;
 import static gavel.oracle.Transcript.check;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a change by reference, or a border's book, does to the lines that it does not name. */
 class BesideAChangeTest {
-    private static final String RESTATED = "the change states the other step again as it was, with a later date";
 
     @Test
     void aBidThatWaitsSinceAPostponementIsNotPlaced() {
@@ -37,7 +35,6 @@ class BesideAChangeTest {
     }
 
     @Test
-    @ExpectedToFail(value = RESTATED, withExceptions = AssertionError.class)
     void aColleaguesUnconfirmedWithdrawalCountsOnceItIsResent() {
         check("""
                 main> set DE 30x10 a #1, DE 20x20 b #2
@@ -49,7 +46,6 @@ class BesideAChangeTest {
     }
 
     @Test
-    @ExpectedToFail(value = RESTATED, withExceptions = AssertionError.class)
     void aColleaguesChangeThatWaitedForAQuorumIsSent() {
         check("""
                 main> set DE 30x10 a #1, DE 20x20 b #2

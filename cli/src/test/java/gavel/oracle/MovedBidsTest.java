@@ -14,7 +14,7 @@ class MovedBidsTest {
                 main file> withdraw DE 20x20 #2
                 exits 0
                 main> list
-                stands DE 30x10, DE 10x30
+                stands DE 10x30
                 """);
     }
 
@@ -24,9 +24,35 @@ class MovedBidsTest {
                 main> set DE 30x10, DE 20x20, DE 10x30
                 other held_commit> set DE 20x20, DE 10x30
                 main file> withdraw DE 20x20 #2
-                exits 0
+                exits 1
+                arrive
+                stands DE 10x30
+                other> list
+                main> list
+                """);
+    }
+
+    @Test
+    void aStepThatTheBookDropsTooTakesNoOtherWithIt() {
+        check("""
+                main> set DE 30x10, DE 20x20, DE 10x30
+                other held_commit> set DE 30x10, DE 10x30
+                main file> withdraw DE 20x20 #2
                 arrive
                 stands DE 30x10, DE 10x30
+                main> list
+                """);
+    }
+
+    @Test
+    void aStepThatTheBookRepricesIsKnownByItsLine() {
+        check("""
+                main> set DE 30x10, DE 20x20
+                other held_commit> set DE 31x10, DE 21x20
+                main file> withdraw DE 20x20 #2
+                arrive
+                stands DE 31x10
+                main> list
                 """);
     }
 
@@ -36,9 +62,8 @@ class MovedBidsTest {
                 main> set north 30 a
                 other held_commit> set north 40 b, north 30 a
                 main> withdraw north a
-                exits 0
                 arrive
-                stands nothing
+                stands north 40
                 """);
     }
 
@@ -48,23 +73,60 @@ class MovedBidsTest {
                 main> set DE 30x70
                 other held_commit> set DE 40x10, DE 30x70, north 50
                 main> replace DE 20x60
-                exits 0
                 arrive
-                stands DE 20x60, north 50
+                stands DE 40x10, DE 20x60, north 50
                 """);
     }
 
     @Test
-    void aChangeStopsIfItsFoldersBookMayYetMoveItsBid() {
+    void laterChangesFollowTheFirst() {
+        check("""
+                main> set north 30 a
+                other held_commit> set north 40 b, north 35 a
+                main> replace north 20 a
+                main> replace north 25 a
+                arrive
+                stands north 40, north 25
+                other> replace north 10 a
+                stands north 40, north 10
+                main> withdraw north #2
+                stands north 40
+                """);
+    }
+
+    @Test
+    void soDoesAChangeBehindItsFoldersUnconfirmedBook() {
         check("""
                 main> set north 30 a
                 main held_commit> set north 40 b, north 30 a
                 main> withdraw north a
-                exits 2
-                main> withdraw north
-                exits 0
                 arrive
-                stands nothing
+                stands north 40
+                """);
+    }
+
+    @Test
+    void aBordersBookMovesItToo() {
+        check("""
+                main> set DE 30x10 a #1
+                other held_commit> set_border DE 20x20 b #1, DE 30x10 a #2
+                main> replace DE 25x10 a
+                arrive
+                stands DE 20x20, DE 25x10
+                other> list
+                """);
+    }
+
+    @Test
+    void aMovedChangeIsPlacedAgainOnItsNewLine() {
+        check("""
+                main> set north 30 a
+                other held_commit> set north 40 b, north 30 a
+                main> replace north 20 a
+                arrive
+                postpone
+                other> again
+                stands north 40, north 20
                 """);
     }
 

@@ -21,9 +21,6 @@ class UnorderedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a change on a numbered line states its curve again",
-            withExceptions = AssertionError.class)
     void aStepStaysWithdrawnThoughALateBookNumbersItsLine() {
         check("""
                 main> place DE 30x70 a

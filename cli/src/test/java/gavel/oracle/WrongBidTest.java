@@ -124,9 +124,9 @@ class WrongBidTest {
                 main> place north 30 a
                 main held_commit> set north 50 b #1, north 40 #2
                 other> withdraw north a
-                exits 0
+                exits 1
                 arrive
-                stands nothing
+                stands north 50, north 40
                 """);
     }
 

@@ -1,14 +1,13 @@
 package gavel.oracle.model;
 
+import gavel.oracle.history.Ask;
 import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
 import gavel.oracle.model.Course.Warning;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -24,51 +23,44 @@ record Changing(Reading reading, Row row, boolean beneath) {
                 .map(row -> Stream.of(false, true).flatMap(beneath -> new Changing(reading, row, beneath).courses())));
     }
 
+    /** A change that names just a line, or just a lot that is sold whole, means whatever is there. */
     private Stream<Course> courses() {
-        return unlessMoved()
-                .map(course -> course instanceof Send send
-                                && mayBeMoved(send.sealed().getFirst().place())
-                        ? Stop.MISFIT
-                        : course);
+        boolean isWithdrawal = reading.given().verb() == Step.Verb.WITHDRAW;
+        boolean meansItsBid = !row.reference().isEmpty()
+                || (isWithdrawal ? row.ask().isPresent() : row.line() == 0 && row.lot().equals(Row.DIVISIBLE));
+        return onALine()
+                .flatMap(course -> course instanceof Send send && meansItsBid && !reading.given().isSealer()
+                        ? ties(send.sealed().getFirst().place()).map(tie -> send.tied(tie))
+                        : Stream.of(course));
     }
 
-    /** It "stops while a book from your folder that may yet count has that bid on another line, or another bid on its line". */
-    private boolean mayBeMoved(Place line) {
-        boolean describes = !row.reference().isEmpty()
-                || (reading.given().verb() == Step.Verb.WITHDRAW && row.ask().isPresent());
-        Bid bid = Stream.of(
-                        reading.hoped().standingOrWaiting(),
-                        reading.firm().standingOrWaiting(),
-                        reading.hoped().withdrawn())
-                .map(bids -> bids.get(line))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-        if (bid == null || (!describes && row.line() > 0)) {
-            return false;
-        }
-        Map<Place, Bid> rows = new HashMap<>();
-        reading.pending()
-                .filter(Instruction::isBook)
-                .sorted(Comparator.comparingInt(Instruction::step))
-                .forEach(book -> book.bids().forEach((place, its) -> {
-                    if (place.lot().equals(line.lot())
-                            && reading.firm()
-                                    .last(place)
-                                    .filter(it -> it.isLaterThan(book))
-                                    .isEmpty()) {
-                        rows.put(place, its);
-                    }
-                }));
-        return rows.entrySet().stream()
-                .anyMatch(its -> its.getKey().equals(line)
-                        != (!describes
-                                || (bid.reference().isEmpty()
-                                        ? its.getValue().ask().equals(bid.ask())
-                                        : its.getValue().reference().equals(bid.reference()))));
+    /** The manual does not say whether a bid with an unconfirmed change is known by its old amount or its new one. */
+    private Stream<Tie> ties(Place line) {
+        double swept = reading.firm().history(line).stream()
+                .filter(it -> it.place().covers(Place.lot(line.lot())))
+                .mapToDouble(it -> it.date().order())
+                .max()
+                .orElse(0);
+        return Stream.of(reading.firm(), reading.withoutBooks(_ -> true).hoped())
+                .map(view -> view.history(line).reversed().stream()
+                        .filter(it -> it.bids().containsKey(line))
+                        .findFirst())
+                .map(source -> new Tie(
+                        line,
+                        source.filter(it -> it.date().order() >= swept
+                                        && !reading.terms().isCancelled(it))
+                                .flatMap(Instruction::tie)
+                                .map(Tie::header)
+                                .orElse(line),
+                        source.filter(it -> it.date().order() >= swept),
+                        source.map(it -> it.bids().get(line))
+                                .filter(bid -> row.reference().isEmpty() || bid.hasReferenceOf(row))
+                                .orElse(new Bid(Ask.NONE, row.reference(), 0)),
+                        Math.max(swept, source.map(it -> it.date().order()).orElse(0.0))))
+                .distinct();
     }
 
-    private Stream<Course> unlessMoved() {
+    private Stream<Course> onALine() {
         if (reading.given().verb() == Step.Verb.REPLACE) {
             return Stream.of(replace());
         } else if (row.ask().isPresent()) {

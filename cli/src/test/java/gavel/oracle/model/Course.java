@@ -44,6 +44,11 @@ sealed interface Course {
             return new Send(List.of(), List.of(), Map.of(place, bids), Warning.NEVER);
         }
 
+        /** Of one change. */
+        Send tied(Tie tie) {
+            return new Send(List.of(sealed.getFirst().tied(tie)), resent, asked, warning);
+        }
+
         Send resending(List<Instruction> earlier) {
             return and(new Send(List.of(), earlier, Map.of(), warning));
         }

@@ -44,15 +44,7 @@ final class Hearing {
         return hearing.breaches.stream().findFirst();
     }
 
-    /** As the tally or an answer has them, in order. */
-    static List<String> words(Map<Place, Bid> bids) {
-        return bids.entrySet().stream()
-                .map(bid -> words(bid.getKey(), bid.getValue().ask(), bid.getValue()))
-                .sorted()
-                .toList();
-    }
-
-    private static String words(Place line, Ask ask, Bid bid) {
+    static String words(Place line, Ask ask, Bid bid) {
         return new Shown(line.lot(), ask, line.number(), bid.deposit(), Shown.State.STANDS, "").terms();
     }
 
@@ -101,7 +93,12 @@ final class Hearing {
                 && send.resent().stream().allMatch(it -> end.world().hasArrived(it) || !isLive(it));
         boolean stands = start.terms().isOpen()
                 && send.asked().entrySet().stream()
-                        .allMatch(asked -> within(asked.getKey()).equals(asked.getValue()));
+                        .allMatch(asked -> send.sealed().stream()
+                                .filter(it -> it.tie().isPresent() && it.place().equals(asked.getKey()))
+                                .map(end.firm()::placed)
+                                .findFirst()
+                                .map(it -> within(it.place()).equals(it.bids()))
+                                .orElseGet(() -> within(asked.getKey()).equals(asked.getValue())));
         boolean overtaken = !start.terms().equals(end.terms())
                 || !end.terms().isOpen()
                 || send.all().stream().anyMatch(it -> !end.terms().takes(it) || isOverridden(it));
@@ -266,6 +263,7 @@ final class Hearing {
     private void ofShown() {
         List<String> sure = end.firm().standing().entrySet().stream()
                 .filter(bid -> end.pending()
+                        .map(end.hoped()::placed)
                         .noneMatch(it -> it.place().covers(bid.getKey())
                                 && it.isLaterThan(end.firm().last(bid.getKey()).orElseThrow())
                                 && !bid.getValue().equals(it.bids().get(bid.getKey()))))
@@ -308,6 +306,7 @@ final class Hearing {
 
     /** Whether it has not arrived, and would count if it did, even after the rest of its folder. */
     private boolean isLive(Instruction it) {
+        View known = end.withoutBooks(_ -> true).hoped();
         return end.terms().takes(it)
                 && !end.world().hasArrived(it)
                 && end.world()
@@ -316,14 +315,14 @@ final class Hearing {
                                 && !it.isLaterThan(later)
                                 && end.terms().takes(later))
                         .filter(later -> !later.isBook() || end.world().hasArrived(later))
-                        .noneMatch(later -> later.place().covers(it.place()));
+                        .noneMatch(later -> known.placed(later).place().covers(known.placed(it).place()));
     }
 
     private boolean isOverridden(Instruction it) {
         return end.world()
                 .such((later, at) ->
                         at.arrived() && later.isLaterThan(it) && end.terms().takes(later))
-                .anyMatch(later -> later.place().meets(it.place()));
+                .anyMatch(later -> end.firm().placed(later).place().meets(end.firm().placed(it).place()));
     }
 
     private void require(boolean holds, Rule rule, String detail) {

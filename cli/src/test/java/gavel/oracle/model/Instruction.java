@@ -1,5 +1,6 @@
 package gavel.oracle.model;
 
+import java.util.Optional;
 import gavel.oracle.history.Step.Machine;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,11 @@ import java.util.Set;
  * @param listing counted from 0
  * @param bars how many revocations and suspensions came before it
  */
-record Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind) {
+record Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind, Optional<Tie> tie) {
+    Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind) {
+        this(step, date, listing, bars, place, bids, kind, Optional.empty());
+    }
+
     enum Kind {
         GIVEN,
         COPY,
@@ -51,7 +56,7 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     }
 
     Instruction stopped() {
-        return new Instruction(step, date, listing, bars, place, bids, Kind.STOPPED);
+        return new Instruction(step, date, listing, bars, place, bids, Kind.STOPPED, tie);
     }
 
     boolean isBook() {
@@ -70,7 +75,33 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
                 bars,
                 place,
                 bids,
-                kind);
+                kind,
+                tie);
+    }
+
+    Instruction tied(Tie its) {
+        return new Instruction(step, date, listing, bars, place, bids, kind, Optional.of(its));
+    }
+
+    /** A tied change on the line to which it has followed its bid. It is still equal to this one. */
+    Instruction on(Place line) {
+        Map<Place, Bid> moved = bids.isEmpty() ? bids : Map.of(line, bids.get(place));
+        return new Instruction(step, date, listing, bars, line, moved, kind, tie);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Instruction that && identity().equals(that.identity());
+    }
+
+    @Override
+    public int hashCode() {
+        return identity().hashCode();
+    }
+
+    private List<Object> identity() {
+        return tie.map(its -> List.<Object>of(step, date, listing, bars, kind, its, List.copyOf(bids.values())))
+                .orElseGet(() -> List.of(step, date, listing, bars, kind, place, bids));
     }
 
     /** What {@code bid again} makes of it, for all of its place or for one line. */

@@ -91,8 +91,19 @@ public final class Judge {
         return worlds.isEmpty() ? Optional.of(summary(explaining)) : endedBidThatStands(last, played);
     }
 
+    /** The tally's rows have no line, so each is shown with the one that its entry names. */
     private List<String> competing(Branch branch) {
-        return Hearing.words(branch.world.firm(terms).standing());
+        View firm = branch.world.firm(terms);
+        return firm.standing().entrySet().stream()
+                .map(bid -> Hearing.words(
+                        firm.last(bid.getKey())
+                                .flatMap(Instruction::tie)
+                                .map(Tie::header)
+                                .orElse(bid.getKey()),
+                        bid.getValue().ask(),
+                        bid.getValue()))
+                .sorted()
+                .toList();
     }
 
     /** Each world has its own objection. Those in which least is still on its way are the nearest to an explanation. */
@@ -212,17 +223,10 @@ public final class Judge {
                 .arrivals(at, false)
                 .map(world -> world.change(underway.sending(), it -> it.withSenders(-leaving)))
                 .flatMap(world -> afterRefusals(underway, world, at))
-                .flatMap(world -> withItsCurves(underway, world, at, isDone))
                 .map(world -> new Branch(
                         world,
                         underway.branch.objection.or(() ->
                                 Hearing.objection(underway.start, underway.course, new Reading(given, world, at)))));
-    }
-
-    /** A change that is left unconfirmed may not have come so far. */
-    private static Stream<World> withItsCurves(Underway underway, World world, Terms at, boolean isDone) {
-        World kept = underway.course instanceof Send send ? new Curves(underway.start, send).kept(world, at) : world;
-        return isDone ? Stream.of(kept) : Stream.of(kept, world).distinct();
     }
 
     /** What the listing no longer takes may be refused, or stay unconfirmed as its folder's last word. */

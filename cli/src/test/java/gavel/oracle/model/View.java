@@ -21,12 +21,17 @@ final class View {
 
     View(Terms terms, List<Instruction> instructions) {
         this.terms = terms;
-        this.instructions = instructions.stream()
+        this.instructions = Tie.followed(instructions.stream()
                 .sorted(Comparator.comparing((Instruction it) -> !terms.isBarred(it))
                         .thenComparing(it -> !terms.isCancelled(it))
                         .thenComparingDouble(it -> it.date().order())
                         .thenComparingInt(Instruction::step))
-                .toList();
+                .toList());
+    }
+
+    /** The instruction on the line where it acts, if it is one of these. */
+    Instruction placed(Instruction it) {
+        return instructions.stream().filter(it::equals).findFirst().orElse(it);
     }
 
     /** Those that would compete if the auction closed now. */

@@ -9,7 +9,7 @@ import java.util.Set;
 /**
  * Finds the single entries that are only history. A line keeps its words down to the first with a receipt that differs from what
  * stands: they give its rank in a tie, and the bid that a withdrawal ended. It also keeps one bid for each reference that it has had,
- * so that a name finds what it did, and whatever lacks a receipt.
+ * so that a name finds what it did, its last tied change, so that a book beneath that is noticed, and whatever lacks a receipt.
  */
 final class Buried {
     private Buried() {}
@@ -27,17 +27,18 @@ final class Buried {
         Set<Map.Entry<Long, String>> names = new HashSet<>();
         Word firm = null;
         boolean isPast = false;
+        boolean hasTie = false;
         for (Word word : line) {
             if (word.isProven()) {
                 boolean isSingle = !word.isInSet() && !word.sweeps();
                 boolean hasNewName =
                         isSingle && !word.isWithdrawal() && names.add(Map.entry(word.name(), word.reference));
-                if (isPast && isSingle && !hasNewName) {
+                if (isPast && isSingle && !hasNewName && (hasTie || !word.isTied())) {
                     slots.add(word.slot);
                 }
+                hasTie |= word.isTied();
                 firm = firm == null ? word : firm;
-                // A bid keeps its rank across a sweep of its own date.
-                isPast |= !firm.saysTheSame(word) && !word.sweeps();
+                isPast |= !firm.saysTheSame(word);
             }
         }
     }

@@ -261,6 +261,7 @@ final class Carrying {
         boolean isBid = !word.isWithdrawal();
         planner.seal(new Draft(
                 line.id(),
+                line.id().line(),
                 copied(word),
                 isBid ? word.name() : Entries.NO_MARK,
                 word.amount.filter(_ -> isBid),

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.Edition;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -123,8 +124,9 @@ final class Changing {
                 .toList();
         LineView line = view.line(old.id);
         String reference = reference(name, old);
-        planner.say(line, ask, deposit, old.name(), reference);
-        keepTo(row.bid(), old);
+        Revision revision = planner.revisionAbove(lot, List.of(line));
+        Draft draft = planner.draft(line, revision, ask, deposit, old.name(), reference, Scope.LINE);
+        planner.seal(tied(draft, row.bid(), Optional.of(old)));
         Action action = keepsAsk && keepsDeposit ? Action.KEEP : Action.REPLACE;
         planner.add(Step.on(line, action, line.shown(), reference, ask, deposit, slips));
     }
@@ -227,9 +229,9 @@ final class Changing {
             List<LineView> lines = Stream.concat(Stream.of(line), found.map(it -> view.line(it.id)).stream())
                     .toList();
             Revision revision = planner.revisionAbove(id.lot(), lines);
-            planner.seal(planner.draft(line, revision, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Scope.LINE));
+            Draft draft = planner.draft(line, revision, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Scope.LINE);
             Optional<Word> bid = found.or(line::shown);
-            bid.filter(it -> it.id.equals(id)).ifPresent(it -> keepTo(name, it));
+            planner.seal(tied(draft, name, bid.filter(it -> it.id.equals(id))));
             Step step =
                     Step.withdrawing(line, bid.map(it -> reference(name, it)).orElse(name.reference()));
             planner.add(bid.filter(it -> !it.id.equals(id))
@@ -238,28 +240,41 @@ final class Changing {
         }
     }
 
-    /** Unless only its line was given, the change means this bid, wherever a book puts it. */
-    private void keepTo(BidName given, Word bid) {
-        boolean isOnlyPlace = finder.spelledOut(given).isOnlyPlace()
+    /**
+     * A change that names only a line, or only a lot that is sold whole, means whatever is there. Any other means its bid, wherever
+     * an earlier book that has yet to land puts that.
+     *
+     * @param found empty if no bid with the reference is known
+     */
+    private Draft tied(Draft draft, BidName given, Optional<Word> found) {
+        BidName name = finder.spelledOut(given);
+        String lot = draft.id().lot();
+        Terms terms = planner.setting.terms();
+        boolean meansItsPlace = name.isOnlyPlace()
                 && (given.lot().isEmpty() || given.which().isEmpty())
-                && planner.consent.shown().isEmpty();
-        if (isOnlyPlace && !given.line().isEmpty()) {
-            return;
+                && planner.consent.shown().isEmpty()
+                && !(name.line().isEmpty() && terms.delivery(lot).isPresent());
+        if (meansItsPlace || !view.auction().rules().has(Edition.V7)) {
+            return draft;
         }
-        Predicate<Word> isThatBid =
-                row -> isOnlyPlace || (bid.isNamed() ? row.mark == bid.mark : row.amount.equals(bid.amount));
-        List<Word> rows = view.staged().getOrDefault(bid.id.lot(), Map.of()).values().stream()
-                .filter(row -> row.isOwn() && !row.isWithdrawal())
-                .toList();
-        if (rows.stream().anyMatch(row -> row.id.equals(bid.id) != isThatBid.test(row))) {
-            mistake(
-                    given,
-                    "a book from this folder may yet move this bid: set a book again first, or withdraw by lot or line");
-        }
-        // The sole bid on a lot that is sold whole is that lot's, whichever row a book has there.
-        if (!isOnlyPlace || planner.setting.terms().delivery(bid.id.lot()).isPresent()) {
-            planner.keepInPlace(bid);
-        }
+        // An unconfirmed price may never arrive, and the tally could then not tell what the bid asked.
+        Optional<Word> bid = found.map(it -> view.line(it.id)
+                .firm()
+                .filter(firm -> !it.isProven() && !firm.isWithdrawal() && firm.name() == it.name())
+                .orElse(it));
+        long seen = Stream.concat(bid.stream(), view.sweeps(lot).stream().filter(Word::isProven))
+                .mapToLong(word -> word.precedence.revision())
+                .max()
+                .orElse(0);
+        // A bid that was placed again has an earlier listing's mark, and a book's row has this one's.
+        String reference = found.map(it -> reference(name, it)).orElse(name.reference());
+        long mark = reference.isEmpty()
+                ? found.map(Word::name).orElse(Entries.NO_MARK)
+                : planner.setting.secrets().mark(terms.position(lot), reference);
+        Line header = bid.filter(it -> view.counts(it) && it.precedence.revision() == seen)
+                .map(Word::header)
+                .orElse(draft.id().line());
+        return seen < draft.revision().value() ? draft.tiedTo(header, seen, mark) : draft;
     }
 
     /** One withdrawal on line 1 ends all of the lot's bids, but for a plain one. */

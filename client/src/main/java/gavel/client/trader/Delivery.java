@@ -33,8 +33,7 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
         Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, Survey.BRIEF);
-        Map<Word, Optional<Word>> stated = new HashMap<>();
-        Optional<String> doubt = reading.doubt().or(() -> keepCurves(stated));
+        Optional<String> doubt = reading.doubt();
         Set<String> lots = lots();
         Outcome outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
         // Another thread's later word may be on its way. Its receipt settles this one too.
@@ -46,57 +45,7 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
             }
             outcome = judge(reading, doubt, stored.sealed(), Optional.empty());
         }
-        if (doubt.isEmpty() && !stated.isEmpty()) {
-            var _ = Survey.awaitOnAnyLine(startRead(), patience);
-            List<Word> buried = store((curve, view) -> curve.buried(view, stored.timing(), stated), new HashMap<>());
-            auction.sender.send(buried, Progress.NONE, patience);
-            var _ = auction.trader.stores.flush();
-        }
         return outcome;
-    }
-
-    /** Says so if an earlier book may yet take the change to another bid. */
-    private Optional<String> keepCurves(Map<Word, Optional<Word>> stated) {
-        List<Curve> curves = stored.planned().curves();
-        if (curves.isEmpty()) {
-            return Optional.empty();
-        }
-        boolean isSilent = false;
-        for (int round = 0; round < ROUNDS; round++) {
-            List<Word> words = store((curve, view) -> curve.next(view, stored.timing()), stated);
-            auction.sender.send(words, Progress.NONE, patience);
-            List<Word> lacking = auction.look(
-                    _ -> words.stream().filter(word -> !word.isProven()).toList());
-            isSilent = auction.look(_ -> lacking.stream().anyMatch(word -> word.against.isEmpty()));
-            if (words.isEmpty() || !lacking.isEmpty()) {
-                break;
-            }
-        }
-        // If validators take no more, as at the close, the books that the read has shown are what there is to go by.
-        return isSilent
-                        || auction.look(view -> curves.stream()
-                                .anyMatch(curve ->
-                                        curve.isAstray(view, stored.timing().revision())))
-                ? Optional.of("the lot's other lines are not settled, so an earlier book may move the bid")
-                : Optional.empty();
-    }
-
-    /** @param originals takes the new words, each with the one that it states again */
-    private List<Word> store(BiFunction<Curve, View, List<Draft>> due, Map<Word, Optional<Word>> originals) {
-        return auction.store.write(() -> {
-            Unsealed unsealed = auction.store.unsealed(auction);
-            unsealed.seal();
-            View view = auction.view();
-            List<Draft> drafts = stored.planned().curves().stream()
-                    .flatMap(curve -> due.apply(curve, view).stream())
-                    .toList();
-            List<Word> words = unsealed.add(drafts);
-            unsealed.seal();
-            for (int i = 0; i < words.size(); i++) {
-                originals.put(words.get(i), drafts.get(i).original());
-            }
-            return words;
-        });
     }
 
     private Outcome deliverBook(Caller caller) {

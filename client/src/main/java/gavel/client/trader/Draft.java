@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Line;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
@@ -8,12 +9,14 @@ import java.util.Optional;
 /**
  * A line's new value, before it is sealed.
  *
+ * @param header the line that its header names. A tied change has its bid's there
  * @param amount empty in a withdrawal
  * @param reference the text behind the mark, if the folder has it
  * @param original the entry that it seals again. If that is write-only then so is this, whichever process seals it
  */
 record Draft(
         LineId id,
+        Line header,
         Revision revision,
         long mark,
         Optional<Ask> amount,
@@ -24,7 +27,11 @@ record Draft(
         Optional<Word> original) {
     Draft above(Draft earlier) {
         Revision raised = revision.above(Math.min(Revision.MOST - 1, earlier.revision.value()));
-        return new Draft(id, raised, mark, amount, deposit, reference, origin, scope, original);
+        return new Draft(id, header, raised, mark, amount, deposit, reference, origin, scope, original);
+    }
+
+    Draft tiedTo(Line its, long seen, long name) {
+        return new Draft(id, its, revision, name, amount, deposit, reference, origin, new Scope.Tied(seen), original);
     }
 
     @Override

@@ -48,13 +48,13 @@ final class Holdings {
     }
 
     /** Notes the lines that news of the word may change. */
-    void touch(Word word) {
+    void touch(Word word, LineIndex lines) {
         if (word.isCommit()) {
             touchAll();
             return;
         }
         changed.add(word.id);
-        if (word.sweeps() || listing.lines().needsJudging(word.id.lot())) {
+        if (word.sweeps() || lines.needsJudging(word.id.lot())) {
             changedLots.add(word.id.lot());
         }
     }
@@ -65,7 +65,8 @@ final class Holdings {
 
     BigInteger cents() {
         boolean hasLimit = listing.hasLimit();
-        changedLots.forEach(lot -> listing.lines().numbers(lot).forEach(line -> changed.add(new LineId(lot, line))));
+        LineIndex lines = listing.lines();
+        changedLots.forEach(lot -> lines.numbers(lot).forEach(line -> changed.add(new LineId(lot, line))));
         changedLots.clear();
         changed.forEach(id -> hold(depositCents, id, hasLimit ? 0 : depositCents(id)));
         if (hasLimit) {

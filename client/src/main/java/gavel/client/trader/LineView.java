@@ -195,7 +195,7 @@ final class LineView {
     Optional<Rank> tieRank(Word standing) {
         Rank earliest = standing.rank().orElseThrow();
         for (Word word : words.subList(words.indexOf(standing), words.size())) {
-            if (view.counts(word) && word.isProven() && !isPassedBy(word)) {
+            if (view.counts(word) && word.isProven()) {
                 if (!standing.saysTheSame(word)) {
                     break;
                 }
@@ -255,9 +255,8 @@ final class LineView {
 
     private State state(Word word, int at) {
         List<Word> nearestFirst = words.subList(0, Math.max(0, at)).reversed();
-        Optional<Word> ending = nearestFirst.stream()
-                .filter(later -> ends(later, word) && !isPassedBy(later))
-                .findFirst();
+        Optional<Word> ending =
+                nearestFirst.stream().filter(later -> ends(later, word)).findFirst();
         // A void entry's row does not say whether the trader had taken it back, nor whether a commit counted.
         boolean putOut = word.status().filter(LineView::meansPutOut).isPresent()
                 || (word.isVoided()
@@ -304,17 +303,6 @@ final class LineView {
                         word.listing.equals(view.present())
                                 ? "the listing was cancelled"
                                 : "it has not been placed again since the postponement"));
-    }
-
-    /** Whether it is another line's sweep, and this line has a word of the same date. That word then replaces the bid below. */
-    private boolean isPassedBy(Word word) {
-        if (!word.sweeps() || word.id.equals(id) || word.isCommit()) {
-            return false;
-        }
-        int at = words.indexOf(word);
-        return at > 0
-                && words.get(at - 1).isProven()
-                && words.get(at - 1).precedence.date().equals(word.precedence.date());
     }
 
     /** A word that counts needs its receipt for that. A cancelled listing gives none. */

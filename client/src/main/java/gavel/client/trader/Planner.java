@@ -35,7 +35,6 @@ final class Planner {
      * @param drafts what to seal, in the order of sending
      * @param resends the entries of the rows that stand already
      * @param expected for some lots, the only lines beside the steps' that the trader expects to have a bid
-     * @param curves those to keep in place once the drafts have their receipts
      * @param together whether the drafts are one set
      * @param riseCents how much more of the funds they may need
      * @param lacksOnlyFunds whether nothing else stops it
@@ -48,7 +47,6 @@ final class Planner {
             List<Draft> drafts,
             List<Word> resends,
             Map<String, Set<Line>> expected,
-            List<Curve> curves,
             boolean together,
             BigInteger riseCents,
             boolean lacksOnlyFunds,
@@ -70,7 +68,6 @@ final class Planner {
     private final List<Draft> drafts = new ArrayList<>();
     private final List<Word> resends = new ArrayList<>();
     private final Map<String, Set<Line>> expected = new HashMap<>();
-    private final Map<String, List<Word>> changed = new TreeMap<>();
     private final Set<String> lotsChangedSince = new HashSet<>();
     private BigInteger rise = BigInteger.ZERO;
     private boolean lacksOnlyFunds;
@@ -140,13 +137,6 @@ final class Planner {
                         .collect(Collectors.toSet()));
     }
 
-    /** Has the change stay with this bid, whatever earlier book lands later. Listings before 6.0.0 have other rules for that. */
-    void keepInPlace(Word bid) {
-        if (bid.id.line().number().isPresent() && !view.present().mayHaveChosenLines()) {
-            changed.computeIfAbsent(bid.id.lot(), _ -> new ArrayList<>()).add(bid);
-        }
-    }
-
     /** Gives the line a new last word. */
     void say(LineView line, Optional<Ask> ask, Money deposit, long mark, String reference) {
         seal(draft(line, revisionAbove(line.id().lot(), List.of(line)), ask, deposit, mark, reference, Scope.LINE));
@@ -162,6 +152,7 @@ final class Planner {
             Scope scope) {
         return new Draft(
                 line.id(),
+                line.id().line(),
                 revision,
                 mark,
                 ask,
@@ -280,9 +271,6 @@ final class Planner {
                 drafts,
                 resends,
                 expected,
-                changed.entrySet().stream()
-                        .map(lot -> Curve.of(view, lot.getKey(), lot.getValue()))
-                        .toList(),
                 request.isABook(),
                 rise,
                 lacksOnlyFunds && unallowed.isEmpty(),

@@ -133,7 +133,7 @@ record Sealing(
                 .map(draft -> new Sealer.Value(
                         bidder,
                         terms.position(draft.id().lot()),
-                        draft.id().line(),
+                        draft.header(),
                         draft.revision(),
                         draft.mark(),
                         draft.amount().map(Ask::price),

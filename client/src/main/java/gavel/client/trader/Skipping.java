@@ -98,7 +98,7 @@ final class Skipping {
     }
 
     private Stream<Word> books(FoundEntries found) {
-        return commits(found).filter(commit -> commit.sweeps() && !words.looksBelowBooks());
+        return commits(found).filter(commit -> commit.sweeps() && !words.looksBelow(commit));
     }
 
     private Stream<Word> commits(FoundEntries found) {

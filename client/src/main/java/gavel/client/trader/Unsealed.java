@@ -30,13 +30,8 @@ final class Unsealed {
     /** Returns a list that has the drafts' words once they are sealed, at the latest when the write ends. */
     List<Word> add(Planner.Planned planned) {
         riseCents = riseCents.add(planned.riseCents().max(BigInteger.ZERO));
-        return add(planned.drafts());
-    }
-
-    /** The same for drafts that need no more of the funds. */
-    List<Word> add(List<Draft> more) {
         List<Word> words = new ArrayList<>();
-        for (Draft draft : more) {
+        for (Draft draft : planned.drafts()) {
             drafts.add(lines.merge(draft.id(), draft, (earlier, later) -> later.above(earlier)));
             owners.add(words);
             lots.merge(draft.id().lot(), draft.scope().equals(Scope.SWEEP), Boolean::logicalOr);

@@ -64,8 +64,11 @@ final class Verdicts {
         this.view = view;
         this.doubt = doubt;
         this.strays = strays;
-        this.asked = steps.stream().map(Step::id).collect(Collectors.toSet());
-        Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> words.put(word.id, word));
+        for (int i = 0; i < sealed.size(); i++) {
+            words.put(planned.drafts().get(i).id(), sealed.get(i));
+        }
+        planned.resends().forEach(word -> words.put(word.id, word));
+        this.asked = steps.stream().map(this::lineOf).collect(Collectors.toSet());
         planned.drafts().forEach(draft -> marks.put(draft.id(), draft.mark()));
         sealed.stream().filter(Word::sweeps).forEach(sweep -> sweeps.put(sweep.id.lot(), sweep));
     }
@@ -128,9 +131,9 @@ final class Verdicts {
         if (step.action() == Action.LEAVE_OUT) {
             return new Outcome.Row(step, Verdict.LEFT_OUT, step.from(), step.whyLeftOut());
         }
-        LineView line = view.line(step.id());
+        LineView line = view.line(lineOf(step));
         Optional<Word> own =
-                Optional.ofNullable(words.get(line.id())).or(() -> Optional.ofNullable(sweeps.get(step.lot())));
+                Optional.ofNullable(words.get(step.id())).or(() -> Optional.ofNullable(sweeps.get(step.lot())));
         Judged judged = judge(step, line, own);
         return new Outcome.Row(
                 step,
@@ -140,12 +143,20 @@ final class Verdicts {
                 judged.why());
     }
 
+    /** A tied change may have followed its bid since the plan. */
+    private LineId lineOf(Step step) {
+        return Optional.ofNullable(words.get(step.id())).map(word -> word.id).orElse(step.id());
+    }
+
     private Optional<OwnBid> bid(Step step, LineView line, Optional<Word> own, Verdict verdict) {
         if (step.action() == Action.WITHDRAW) {
             return line.bid()
                     .or(() -> step.from()
                             .map(from -> view.voidLine(line.id())
                                     .flatMap(LineView::bid)
+                                    .or(() -> view.present()
+                                            .in(from.slot())
+                                            .map(bid -> view.line(bid.id).bid(bid)))
                                     .orElse(from)));
         } else if (verdict == Verdict.DONE) {
             return line.firm().map(line::bid);

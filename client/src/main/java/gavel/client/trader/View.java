@@ -76,6 +76,8 @@ final class View {
         this.admittedKey = key;
         this.keys = keys;
         this.end = end;
+        // That may move words, which must be done before several threads look.
+        listings.forEach(Words::lines);
         this.order = Comparator.<Word, Precedence>comparing(word -> word.precedence.date())
                 .thenComparing(word -> word.precedence.withdrawal())
                 .thenComparingInt(word -> listings.indexOf(word.listing))

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Line;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.BidKey;
@@ -26,10 +27,12 @@ final class Word {
     final Words listing;
     final Digest slot;
     final Entries entry;
-    final LineId id;
     final Precedence precedence;
     final Money deposit;
     final long sealedMark;
+
+    /** The line in its header, or else the one to which a tied change has {@linkplain TiedChanges followed} its bid. */
+    LineId id;
 
     /** The one that it was sealed with, or else the one that {@link LineIndex} found it to take from the bid below it. */
     long mark;
@@ -124,6 +127,14 @@ final class Word {
 
     Scope scope() {
         return entry.scope(0);
+    }
+
+    boolean isTied() {
+        return scope() instanceof Scope.Tied;
+    }
+
+    Line header() {
+        return entry.line(0, slot);
     }
 
     boolean sweeps() {

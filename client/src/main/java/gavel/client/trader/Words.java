@@ -47,6 +47,7 @@ final class Words {
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
     private final FalseLinks falseLinks = new FalseLinks();
     private final Sets sets = new Sets();
+    private final TiedChanges tied = new TiedChanges();
     private final Set<Word> unproven = new LinkedHashSet<>();
 
     private final Set<VerifyingKey> voided = new HashSet<>();
@@ -209,16 +210,16 @@ final class Words {
 
     /** Whether those may bear on what stands, or on its rank. */
     boolean needsPast() {
-        return horizon == 0 || looksBelowBooks;
+        return horizon == 0 || looksBelowBooks || tied.looksBelow(horizon);
     }
 
     Skipping skipping() {
         return skipping;
     }
 
-    /** Whether it has a plain bid or a conditional change, whose fate may rest on a swept book. Only listings before 6.0.0 do. */
-    boolean looksBelowBooks() {
-        return looksBelowBooks;
+    /** Whether the fate of a plain bid, or of a conditional or tied change, may rest on what this book has swept. */
+    boolean looksBelow(Word book) {
+        return looksBelowBooks || tied.looksBelow(book.precedence.revision());
     }
 
     /** Leaves it as a new process finds it, once a {@link Shortcut} has been written. */
@@ -317,6 +318,7 @@ final class Words {
     }
 
     LineIndex lines() {
+        tied.follow(lines, this::move);
         return lines;
     }
 
@@ -327,7 +329,7 @@ final class Words {
 
     /** Each line's words, highest first. */
     Map<Line, List<Word>> on(String lot) {
-        return lines.on(lot);
+        return lines().on(lot);
     }
 
     Holdings holdings() {
@@ -456,8 +458,7 @@ final class Words {
             List<Word> due = fresh.isInSet() ? sets.add(fresh) : List.of(fresh);
             due.forEach(this::index);
             if (fresh.isInSet() && !due.isEmpty() && due.getFirst().witness().sweeps()) {
-                lines.add(due.getFirst().witness());
-                touch(due.getFirst().witness());
+                putOnItsLines(due.getFirst().witness());
             }
             return fresh;
         });
@@ -479,7 +480,8 @@ final class Words {
 
     private void touch(Word word) {
         lines.touch(word);
-        holdings.touch(word);
+        tied.touch(word);
+        holdings.touch(word, lines);
     }
 
     private static LineIndex newIndex() {
@@ -497,11 +499,27 @@ final class Words {
         reachDownTo(word.precedence.revision() - 1);
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
-        lines.add(word);
-        touch(word);
+        putOnItsLines(word);
         if (!word.isProven()) {
             unproven.add(word);
         }
+    }
+
+    private void putOnItsLines(Word word) {
+        lines.add(word);
+        // The changes that such a book overtakes may have been left out.
+        if (tied.add(word) && lacksPast) {
+            horizon = 0;
+        }
+        touch(word);
+    }
+
+    private void move(Word change, Line to) {
+        lines.remove(change);
+        holdings.touch(change, lines);
+        change.id = new LineId(change.id.lot(), to);
+        lines.add(change);
+        holdings.touch(change, lines);
     }
 
     /** A set counts whole or not at all. The row of a barred or forged member does not say which. */

@@ -33,6 +33,7 @@ final class CurrentLayout implements Layout {
     private static final byte COMMIT = 3;
 
     // Flags that are added to a kind.
+    private static final int TIED = 8;
     private static final int SWEEP = 16;
     private static final int CONDITIONAL = 32;
     private static final int SUCCESSOR = 64;
@@ -81,14 +82,17 @@ final class CurrentLayout implements Layout {
                 .put(commit.slots().bytes());
     }
 
-    /** Call it once the header has its kind. */
+    /** Call it once the header has its kind. A tied change is in no set, and uses the place of a tag. */
     static void putScope(byte[] bytes, int at, Scope scope) {
         if (scope.equals(Scope.SWEEP)) {
             bytes[at + KIND_AT] |= SWEEP;
+        } else if (scope instanceof Scope.Tied(long seen)) {
+            bytes[at + KIND_AT] |= TIED;
+            ByteBuffer.wrap(bytes).putLong(at + TAG_AT, seen);
         }
     }
 
-    /** Likewise. A conditional change is in no set, and uses the place of a tag. */
+    /** The same for a conditional change. */
     static void putCondition(ByteBuffer header, Scope.Conditional condition) {
         int flags = condition.isSuccessor() ? CONDITIONAL | SUCCESSOR : CONDITIONAL;
         header.put(KIND_AT, (byte) (header.get(KIND_AT) | flags)).putLong(TAG_AT, condition.seen());
@@ -97,12 +101,14 @@ final class CurrentLayout implements Layout {
     static Scope scope(byte[] bytes, int at) {
         if (has(bytes, at, CONDITIONAL)) {
             return new Scope.Conditional(ByteBuffer.wrap(bytes).getLong(at + TAG_AT), has(bytes, at, SUCCESSOR));
+        } else if (has(bytes, at, TIED)) {
+            return new Scope.Tied(ByteBuffer.wrap(bytes).getLong(at + TAG_AT));
         }
         return has(bytes, at, SWEEP) ? Scope.SWEEP : Scope.LINE;
     }
 
     static long tag(byte[] bytes, int at) {
-        return has(bytes, at, CONDITIONAL)
+        return has(bytes, at, CONDITIONAL | TIED)
                 ? Entries.NO_TAG
                 : ByteBuffer.wrap(bytes).getLong(at + TAG_AT);
     }
@@ -129,9 +135,10 @@ final class CurrentLayout implements Layout {
         if (has(bytes, at, SWEEP) && !isCommit(bytes, at) && !isWithdrawal(bytes, at)) {
             return Optional.of("is a sweep, so must be a commit or a withdrawal");
         }
-        if (scope(bytes, at) instanceof Scope.Conditional(long seen, boolean _)
-                && (seen < 0 || seen >= revision || has(bytes, at, SWEEP))) {
-            return Optional.of("is conditional, so must name a revision below its own, and be no sweep");
+        long seen = ByteBuffer.wrap(bytes).getLong(at + TAG_AT);
+        if (has(bytes, at, CONDITIONAL | TIED) && (seen < 0 || seen >= revision || has(bytes, at, SWEEP))) {
+            return Optional.of("is %s, so must name a revision below its own, and be no sweep"
+                    .formatted(has(bytes, at, TIED) ? "tied" : "conditional"));
         }
         int index = ByteBuffer.wrap(bytes).getInt(at + INDEX_AT);
         if (index < 0 || (index > 0 && !inSet)) {
@@ -194,7 +201,7 @@ final class CurrentLayout implements Layout {
     }
 
     private static int kind(byte[] bytes, int at) {
-        return bytes[at + KIND_AT] & ~(SWEEP | CONDITIONAL | (has(bytes, at, CONDITIONAL) ? SUCCESSOR : 0));
+        return bytes[at + KIND_AT] & ~(SWEEP | CONDITIONAL | (has(bytes, at, CONDITIONAL) ? SUCCESSOR : TIED));
     }
 
     private static boolean has(byte[] bytes, int at, int flag) {

@@ -89,8 +89,7 @@ public record Entries(byte[] bytes) {
     public boolean isAdmissible(Edition rules) {
         return !isOld()
                 && (!rules.has(Edition.V6) || IntStream.range(0, count()).allMatch(this::isDatedAndUnconditional))
-                && (rules.has(Edition.V7)
-                        || IntStream.range(0, count()).noneMatch(i -> isMember(i) && scope(i).equals(Scope.SWEEP)));
+                && (rules.has(Edition.V7) || IntStream.range(0, count()).noneMatch(this::needsV7));
     }
 
     public int entrySize() {
@@ -288,6 +287,10 @@ public record Entries(byte[] bytes) {
         Layout.Offsets of = layout(bytes).offsets();
         sha.update(bytes, at + of.proof(), of.signature() - of.proof());
         return Digest.read(sha.digest(), 0);
+    }
+
+    private boolean needsV7(int index) {
+        return scope(index) instanceof Scope.Tied || (isMember(index) && scope(index).equals(Scope.SWEEP));
     }
 
     private boolean isDatedAndUnconditional(int index) {

@@ -20,6 +20,12 @@ public sealed interface Scope {
     }
 
     /**
+     * A change of the bid that has its line in its header and this revision. It acts on the line where that bid is, even if a book that its
+     * sender had not seen has {@linkplain Following moved} it. Auctions before {@link gavel.protocol.Edition#V7} take none.
+     */
+    record Tied(long seen) implements Scope {}
+
+    /**
      * Only auctions before {@link gavel.protocol.Edition#V6} take one: a change of the bid that its sender saw at this revision. It lapses if that bid has since been withdrawn or swept, or
      * has lost its line to one with another mark.
      *

@@ -187,6 +187,8 @@ public record Sealer(Cluster cluster, Digest auction) {
                 .allMatch(value -> value.bidder().key().verifyingKey().equals(key)
                         && value.revision().equals(first.revision()))) {
             throw new IllegalArgumentException("a set's members must have one key and one revision");
+        } else if (values.stream().anyMatch(value -> value.scope() instanceof Scope.Tied)) {
+            throw new IllegalArgumentException("a tied change cannot be in a set");
         }
         KeySecrets secrets = new KeySecrets(bidder.reader(), auction);
         ByteBuffer out = ByteBuffer.wrap(saltedHeaders(values, _ -> {}, random));

@@ -37,10 +37,15 @@ public final class EntryTable {
     private static final int BATCH_AND_INDEX = 2;
     private static final int SET_AND_PLACE = 3;
 
-    // Its details.
+    // Its details. A set has its members' revision, so each keeps its mark there. A tied change keeps its place among the ties.
     private static final int REVISION = 0;
     private static final int LINE_AND_TWIN = 1;
     private static final int PREVIOUS_OF_KEY = 2;
+
+    // A tied change's columns.
+    private static final int TIED_REVISION = 0;
+    private static final int SEEN = 1;
+    private static final int MARK = 2;
 
     private static final int FLAG_BITS = 12;
     private static final int DESCRIBED = 1;
@@ -51,6 +56,7 @@ public final class EntryTable {
     private static final int FILED = 1 << 5;
     private static final int WELL_SIGNED = 1 << 6;
     private static final int COPY = 1 << 7;
+    private static final int TIED = 1 << 8;
 
     // A key's columns. Two more make its row a cache line.
     private static final int LAST_ROW = 0;
@@ -65,11 +71,13 @@ public final class EntryTable {
     private final long salt;
     private final SlotTable rows;
     private final PagedRows details;
+    private final PagedRows ties;
     private final SlotTable keys;
     private final SlotTable lines;
     private final SlotTable sets;
     private final FiledBatches batches = new FiledBatches();
     private final PagedRows.Overflow overflow;
+    private int tieCount;
     private boolean isWhole;
 
     /** @param salt secret from bidders. It changes no outcome */
@@ -78,6 +86,7 @@ public final class EntryTable {
         this.overflow = overflow;
         this.rows = new SlotTable(SET_AND_PLACE + 1, salt, overflow);
         this.details = new PagedRows(PREVIOUS_OF_KEY + 1, overflow);
+        this.ties = new PagedRows(MARK + 1, overflow);
         this.keys = new SlotTable(KEY_COLUMNS, salt, overflow);
         this.lines = new SlotTable(0, salt, overflow);
         this.sets = new SlotTable(0, salt, overflow);
@@ -247,7 +256,24 @@ public final class EntryTable {
     public long revision(int row) {
         // A set's row is more likely to be in the cache.
         int set = set(row);
-        return set == NONE ? details.get(row, REVISION) : sets.slot(set).w1();
+        if (set != NONE) {
+            return sets.slot(set).w1();
+        }
+        return isTied(row) ? tie(row, TIED_REVISION) : details.get(row, REVISION);
+    }
+
+    /** Of a member or a tied change. No rule reads another's. */
+    public long mark(int row) {
+        return isTied(row) ? tie(row, MARK) : isMember(row) ? details.get(row, REVISION) : Entries.NO_MARK;
+    }
+
+    /** A conditional change's is that of a line. */
+    public Scope scope(int row) {
+        return isTied(row) ? new Scope.Tied(tie(row, SEEN)) : isSweep(row) ? Scope.SWEEP : Scope.LINE;
+    }
+
+    public boolean isTied(int row) {
+        return has(row, TIED);
     }
 
     public long tag(int row) {
@@ -351,9 +377,11 @@ public final class EntryTable {
         long revision = entries.revision(index);
         long tag = entries.tag(index);
         int lot = lot(entries, index);
+        Scope scope = entries.scope(index);
         int flags = DESCRIBED
                 | (entries.isWithdrawal(index) ? WITHDRAWAL : 0)
-                | (entries.scope(index).equals(Scope.SWEEP) ? SWEEP : 0)
+                | (scope.equals(Scope.SWEEP) ? SWEEP : 0)
+                | (scope instanceof Scope.Tied ? TIED : 0)
                 | (entries.isPlain(index) ? PLAIN : 0)
                 | (tag != Entries.NO_TAG && lot != NO_LOT ? MEMBER : 0);
         int set = tag == Entries.NO_TAG ? NONE : sets.add(new Digest(key, revision, tag, 0));
@@ -361,7 +389,15 @@ public final class EntryTable {
         rows.set(row, KEY_LOT_AND_FLAGS, (long) key << Integer.SIZE | (long) lot << FLAG_BITS | flags);
         rows.set(row, SET_AND_PLACE, set == NONE ? 0 : (set + 1L) << Integer.SIZE | entries.memberIndex(index));
         details.growTo(row);
-        details.set(row, REVISION, revision);
+        if (scope instanceof Scope.Tied(long seen)) {
+            ties.growTo(tieCount);
+            ties.set(tieCount, TIED_REVISION, revision);
+            ties.set(tieCount, SEEN, seen);
+            ties.set(tieCount, MARK, entries.mark(index));
+            details.set(row, REVISION, tieCount++);
+        } else {
+            details.set(row, REVISION, set == NONE ? revision : entries.mark(index));
+        }
         details.set(row, LINE_AND_TWIN, pair(line, NONE));
     }
 
@@ -382,6 +418,10 @@ public final class EntryTable {
         if (isWellSigned && twin(first) == NONE) {
             details.set(first, LINE_AND_TWIN, pair(line(first), row));
         }
+    }
+
+    private long tie(int row, int column) {
+        return ties.get((int) details.get(row, REVISION), column);
     }
 
     private int twin(int row) {

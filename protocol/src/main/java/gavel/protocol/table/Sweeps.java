@@ -3,6 +3,9 @@ package gavel.protocol.table;
 import static gavel.protocol.table.EntryTable.NONE;
 import static gavel.protocol.table.EntryTable.NO_LOT;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Precedence;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -90,6 +93,23 @@ public final class Sweeps {
     /** The row of the key's latest sweep below this date that names just this lot, or {@link EntryTable#NO_LOT}. It may be {@link EntryTable#NONE}. */
     public int lastBefore(int key, int lot, Precedence date) {
         return lastBefore(reach(key, lot), date.revision(), date.tag());
+    }
+
+    /** Whether it is a tied change, and a sweep has come between it and its bid. */
+    public boolean overtakes(int row) {
+        return table.scope(row) instanceof Scope.Tied(long seen)
+                && IntStream.of(NO_LOT, table.lot(row))
+                        .map(lot -> lastBefore(table.key(row), lot, table.date(row)))
+                        .anyMatch(sweep -> sweep != NONE && table.revision(sweep) > seen);
+    }
+
+    /** The dates of the key's books. */
+    public NavigableSet<Precedence> books(int key) {
+        NavigableSet<Precedence> dates = new TreeSet<>();
+        for (int book = latest(reach(key, NO_LOT)); book != NONE; book = bookBefore[table.set(book)]) {
+            dates.add(table.date(book));
+        }
+        return dates;
     }
 
     private boolean isAbove(int sweep, int row) {

@@ -1,5 +1,7 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.bid.LineRules;
+import java.util.function.IntToLongFunction;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.Opened;
@@ -19,6 +21,8 @@ final class Contents {
     final long[][] cents;
     final int[][] mws;
 
+    final MovedChanges moved;
+
     /** Each pass of the clearing needs them, and every one is far from the cache. */
     private final Map<HashedPages, OfRun> gathered = new ConcurrentHashMap<>();
 
@@ -27,6 +31,7 @@ final class Contents {
         this.standings = standings;
         this.cents = lanes.stream().map(opened::amounts).toArray(long[][]::new);
         this.mws = lanes.stream().map(opened::megawatts).toArray(int[][]::new);
+        this.moved = new MovedChanges(standings, this);
     }
 
     /** Fills the arrays with what the run's rows from {@code first} on publish. */
@@ -38,6 +43,10 @@ final class Contents {
         }
         System.arraycopy(all.cents, first - all.first, theirCents, 0, theirCents.length);
         System.arraycopy(all.mws, first - all.first, theirMws, 0, theirMws.length);
+    }
+
+    Standing standing(HashedPages run, int row) {
+        return moved.standing(run.slot(row), run.standing(row));
     }
 
     long cents(int slot) {
@@ -53,7 +62,8 @@ final class Contents {
     /** The slot whose rank a valid bid has in a tie. Another quantity ends a run of equal prices, as another price does. */
     int tieSlot(int bid) {
         int mw = mw(bid);
-        return standings.tieSlot(bid, slot -> mw(slot) == mw ? cents(slot) : Amounts.UNOPENABLE);
+        IntToLongFunction amounts = slot -> mw(slot) == mw ? cents(slot) : Amounts.UNOPENABLE;
+        return moved.hasJudged(bid) ? LineRules.tieEntry(moved, bid, amounts) : standings.tieSlot(bid, amounts);
     }
 
     /** The positions of these valid bids, in the order in which they win ties. */

@@ -31,14 +31,14 @@ public final class ExposedBids {
         int[] words = new int[groups];
         for (int row = 0; row < slots.length; row++) {
             keys[row] = run.key(first + row);
-            words[keys[row] % groups] += run.standing(first + row) == Standing.FUNDED ? WORDS : 0;
+            words[keys[row] % groups] += contents.standing(run, first + row) == Standing.FUNDED ? WORDS : 0;
         }
         List<LongBuffer> bids =
                 Arrays.stream(words).mapToObj(LongBuffer::allocate).toList();
         for (int lot = run.fromLot, row = 0; lot < run.toLot; lot++) {
             Listing.Lot listed = standings.listing().lots().get(lot);
             for (int end = row + run.paging.rows(lot); row < end; row++) {
-                if (run.standing(first + row) == Standing.FUNDED
+                if (contents.standing(run, first + row) == Standing.FUNDED
                         && cents[row] != Amounts.UNOPENABLE
                         && listed.takes(mws[row])) {
                     bids.get(keys[row] % groups)

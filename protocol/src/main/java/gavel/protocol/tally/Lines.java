@@ -118,6 +118,10 @@ public final class Lines implements LineRules.Table {
         }
     }
 
+    Sweeps sweeps() {
+        return sweeps;
+    }
+
     /** The slots that nothing overrides now. */
     IntStream tops() {
         BitSet tops = (BitSet) slots.clone();

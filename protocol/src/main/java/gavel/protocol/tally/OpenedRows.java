@@ -43,7 +43,7 @@ final class OpenedRows {
         int first = run.paging.firstRow(fromLeaf);
         this.run = run;
         this.firstRow = first;
-        this.hasVerdicts = lot.isDivisible() || standings.hasCreditLimit();
+        this.hasVerdicts = lot.isDivisible() || standings.hasCreditLimit() || contents.moved.hasChanged(run.paging.lotOf(fromLeaf));
         this.slots = run.slots(first, run.paging.firstRow(toLeaf));
         this.cents = new long[slots.length];
         this.mws = new int[slots.length];
@@ -178,7 +178,7 @@ final class OpenedRows {
         long coverCents = delivery.isEmpty() || cents[row] == Amounts.UNOPENABLE
                 ? cents[row]
                 : delivery.get().coverCents(cents[row], mws[row]);
-        return Status.unlessWon(run.standing(firstRow + row), depositCents, coverCents);
+        return Status.unlessWon(contents.standing(run, firstRow + row), depositCents, coverCents);
     }
 
     private boolean isValid(int row) {

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  *
  * @param salt present on a confidential auction's pages of rows
  * @param amounts eight bytes for each row: its cents, or -1 where there are none
- * @param verdicts a {@link Verdict} for each row, where the row and its amount do not give its status: on a divisible lot, and
- *     under a credit limit. A page with no rows has none
+ * @param verdicts a {@link Verdict} for each row, where the row and its amount do not give its status: on a divisible lot,
+ *     under a credit limit, and where {@link MovedChanges} bear on it. A page with no rows has none
  */
 public record ProvedPage(
         Page page,

@@ -36,6 +36,7 @@ public final class Register {
     private final Lines lines;
     private final BitSet withdrawals = new BitSet();
     private final BitSet sweeps = new BitSet();
+    private final BitSet tied = new BitSet();
     private final int[] rows;
     private final int[][] slotsByLot;
 
@@ -103,6 +104,11 @@ public final class Register {
         }
         lines.sweep(counting);
         return incomplete;
+    }
+
+    /** The tied changes that may act on other lines than their own. Call it after {@link #judgeLines}. */
+    IntStream overtakenChanges() {
+        return tied.stream().filter(lines.sweeps()::overtakes);
     }
 
     EntryTable table() {
@@ -280,6 +286,8 @@ public final class Register {
     private void addVerified(int slot, BatchBody body, int index) {
         if (table.isSweep(slot)) {
             sweeps.set(slot);
+        } else if (table.isTied(slot)) {
+            tied.set(slot);
         }
         if (table.isCommit(slot)) {
             sets.addCommit(slot, body.only(index).commit(0));

@@ -2,6 +2,14 @@ package gavel.protocol.tally;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import gavel.protocol.bid.Content;
+import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.Following;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
@@ -53,7 +61,31 @@ class LineVectorsTest {
             List<Sealed> entries,
             Linked linked,
             WholeSet set,
-            List<Book> books) {}
+            List<Book> books,
+            List<Moves> moves) {}
+
+    /** One lot's entries by rising precedence, the revisions of its whole books, and the line on which each entry acts. */
+    record Moves(List<Step> entries, List<Long> books, List<Line> lines) {}
+
+    /** A tag is its set's revision. An amount of -1 is none. */
+    record Step(
+            Line line,
+            long revision,
+            boolean inSet,
+            boolean withdrawal,
+            boolean sweeps,
+            Optional<Long> tiedTo,
+            byte[] mark,
+            int cents) {
+        Following.Said said() {
+            return new Following.Said(
+                    line,
+                    new Precedence(revision, inSet ? revision : 0, withdrawal, new Digest(revision, 0, 0, 0)),
+                    tiedTo.<Scope>map(Scope.Tied::new).orElse(sweeps ? Scope.SWEEP : Scope.LINE),
+                    ByteBuffer.wrap(mark).getLong(),
+                    new Content(cents, 0));
+        }
+    }
 
     /** The time is text, since it is beyond a JavaScript number. */
     record Dated(String timeNs, long revision) {}
@@ -148,7 +180,42 @@ class LineVectorsTest {
                         sealed(2, named.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
                 linked(now, named.line()),
                 set(now),
-                IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList());
+                IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList(),
+                IntStream.iterate(0, seed -> seed + 1)
+                        .mapToObj(LineVectorsTest::moves)
+                        .filter(it -> !it.entries().stream().map(Step::line).toList().equals(it.lines()))
+                        .limit(12)
+                        .toList());
+    }
+
+    private static Moves moves(int seed) {
+        Random dice = new Random(SEEDS.hash(seed).w0());
+        List<Step> steps = new ArrayList<>();
+        List<Long> books = new ArrayList<>();
+        for (long revision = 1; revision <= 6; revision++) {
+            if (revision == 1 || dice.nextInt(3) == 0) {
+                for (int line = 1; line <= 3; line++) {
+                    byte[] mark = Wire.encode(seed % 2 * (1L + (line + revision) % 4) << 48);
+                    steps.add(new Step(
+                            Line.numbered(line), revision, true, false, false, Optional.empty(), mark, dice.nextInt(4)));
+                }
+                if (dice.nextBoolean()) {
+                    books.add(revision);
+                } else {
+                    steps.add(new Step(Line.numbered(4), revision, true, true, true, Optional.empty(), new byte[8], -1));
+                }
+            } else {
+                Step bid = steps.get(dice.nextInt(steps.size()));
+                boolean ends = dice.nextInt(3) == 0;
+                int cents = ends ? -1 : dice.nextInt(4);
+                steps.add(new Step(
+                        bid.line(), revision, false, ends, false, Optional.of(bid.revision()), bid.mark(), cents));
+            }
+        }
+        NavigableSet<Precedence> dates = books.stream()
+                .map(book -> new Precedence(book, book, false, Digest.ZERO))
+                .collect(Collectors.toCollection(TreeSet::new));
+        return new Moves(steps, books, Following.lines(steps.stream().map(Step::said).toList(), dates));
     }
 
     private WholeSet set(Revision now) {
