@@ -1,5 +1,6 @@
 package gavel.oracle.paper;
 
+import gavel.client.clock.Slew;
 import gavel.client.net.DatagramPort;
 import gavel.client.net.Dialer;
 import gavel.client.net.Loop;
@@ -67,6 +68,11 @@ public final class ClientStandIns {
     @Replaces(Transport.class)
     public static RandomGenerator random(Transport links) {
         return Simulation.current().random;
+    }
+
+    @Replaces(Slew.class)
+    public static long gainedNs() {
+        return Simulation.current().slewNs();
     }
 
     @Replaces(Trader.class)

@@ -144,6 +144,10 @@ public final class Simulation {
             this.clocks = clocks;
         }
 
+        public long slewNs() {
+            return clocks.slewNs();
+        }
+
         @Override
         public Thread newThread(Runnable task) {
             return threads.newThread(() -> {

@@ -1,18 +1,19 @@
 package gavel.client.clock;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.Optional;
 
 /**
  * The validators' time for a direct instruction, which asks for none: this machine's best count, corrected as far as each word of a
- * quorum demands, and carried on by the stopwatch. With sound clocks that is the true time, however slowly those words come. With
- * others it may be ahead, so an instruction does not end {@link #untilNear until its date is near}. Thread-safe.
+ * quorum demands, and carried on by the stopwatch, less what a {@link Slew} has added. That is the true time, however slowly those
+ * words come. On faulty hardware it may be ahead, so an instruction does not end {@link #untilNear until its date is near}. Thread-safe.
  */
 public final class CarriedTime {
     /** How far a date may lie beyond its instruction's end. */
     public static final Duration AHEAD = Duration.ofMillis(500);
 
-    /** A slew can by then have moved the time by 1.7 s. */
+    /** A faulty stopwatch can by then have moved the time by 1.7 s. */
     private static final Duration FRESH = Duration.ofSeconds(15);
 
     /** By then it is 20 s. */
@@ -25,18 +26,31 @@ public final class CarriedTime {
      */
     public record Time(long ns, long passedNs, boolean isFresh) {}
 
-    private record Heard(long ns, long passedNs, Moment asked, Moment at) {
+    private record Heard(long ns, long passedNs, Moment asked, Moment at, long gainedNs) {
         /** A liar can hold an answer back, so its age counts from the question. */
         boolean isWithin(Duration age, Moment now) {
             return asked.runsTo(now) && asked.until(now).compareTo(age) < 0;
         }
 
-        Time carriedTo(Moment then, Moment now) {
-            return new Time(ns + at.until(then).toNanos(), passedNs + at.leastNsUntil(then), isWithin(FRESH, now));
+        /** A time service may be right to slow a stopwatch, so only a gain is taken off. */
+        Time carriedTo(Moment then, Moment now, long gainedByNowNs) {
+            long elapsedNs = at.until(then).toNanos();
+            long leastNs = at.leastNsUntil(then);
+            long countedNs = Math.clamp(elapsedNs - (gainedByNowNs - gainedNs), leastNs, elapsedNs);
+            return new Time(ns + countedNs, passedNs + leastNs, isWithin(FRESH, now));
         }
     }
 
+    private final LongSupplier gainedNs;
     private volatile Optional<Heard> heard = Optional.empty();
+
+    public CarriedTime() {
+        this(() -> Slew.gainedNs());
+    }
+
+    CarriedTime(LongSupplier gainedNs) {
+        this.gainedNs = gainedNs;
+    }
 
     /**
      * Takes what a quorum has vouched for.
@@ -50,7 +64,8 @@ public final class CarriedTime {
 
     synchronized void hear(long passedNs, Moment asked, Moment now) {
         Optional<Heard> last = heard.filter(it -> it.isWithin(KEPT, now));
-        Optional<Time> before = last.map(it -> it.carriedTo(now, now));
+        long gainNs = gainedNs.getAsLong();
+        Optional<Time> before = last.map(it -> it.carriedTo(now, now, gainNs));
         if (before.isPresent() && !asked.runsTo(now)) {
             return;
         }
@@ -60,7 +75,7 @@ public final class CarriedTime {
         Moment latest = last.map(Heard::asked)
                 .filter(it -> asked.until(it).isPositive())
                 .orElse(asked);
-        heard = Optional.of(new Heard(Math.clamp(countNs, leastNs, mostNs), leastNs, latest, now));
+        heard = Optional.of(new Heard(Math.clamp(countNs, leastNs, mostNs), leastNs, latest, now, gainNs));
     }
 
     /** The time at a moment of this process's. It is empty if nothing has been heard lately, or the machine has slept since. */
@@ -69,13 +84,13 @@ public final class CarriedTime {
     }
 
     Optional<Time> at(Moment then, Moment now) {
-        return heard.filter(it -> it.isWithin(KEPT, now)).map(it -> it.carriedTo(then, now));
+        return heard.filter(it -> it.isWithin(KEPT, now)).map(it -> it.carriedTo(then, now, gainedNs.getAsLong()));
     }
 
     /** How long it may take until that time is no more than {@link #AHEAD} away. It is not positive if that is so already. */
     public Duration untilNear(long timeNs) {
         Moment now = Moment.now();
-        return heard.map(it -> Duration.ofNanos(timeNs - it.carriedTo(now, now).passedNs()))
+        return heard.map(it -> Duration.ofNanos(timeNs - it.passedNs() - it.at().leastNsUntil(now)))
                 .orElse(Duration.ZERO)
                 .minus(AHEAD);
     }

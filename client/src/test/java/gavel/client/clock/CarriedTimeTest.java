@@ -8,7 +8,25 @@ import org.junit.jupiter.api.Test;
 class CarriedTimeTest {
     private static final long START_NS = 1_800_000_000_000_000_000L;
 
-    private final CarriedTime time = new CarriedTime();
+    private long gainedNs;
+    private final CarriedTime time = new CarriedTime(() -> gainedNs);
+
+    @Test
+    void aSlewSinceTheLastAnswerDoesNotPutTheTimeAhead() {
+        gainedNs = ns(7) - START_NS;
+        time.hear(ns(0), moment(0), moment(0));
+        gainedNs += ns(15) - START_NS;
+
+        assertThat(at(165).ns()).isEqualTo(ns(150));
+    }
+
+    @Test
+    void norDoesARawClockThatRunsFast() {
+        time.hear(ns(0), moment(0), moment(0));
+        gainedNs = ns(-15) - START_NS;
+
+        assertThat(at(150).ns()).isEqualTo(ns(150));
+    }
 
     @Test
     void anOldTimeIsNotEarly() {
