@@ -1,9 +1,13 @@
-# A put from a folder that has not read drops a line's reference
+# A put dropped its line's reference
 
-**Found by** an independent model tester of the clients.
+**Found by** an independent tester of the clients.
 
-**How it showed.** A second machine gave `bid put` with the 32 digits of the step `peak` as its line. The step lost its reference, and `bid withdraw peak` said that it was gone while it stood.
+**How it showed.** A second machine put a new price on a line that follows from a reference, and gave no reference. `bid withdraw peak` then found no bid.
 
-**Cause.** `Rows.keptName` takes the mark from the folder's words on the line, and a direct instruction reads none.
+**Cause.** The put takes the mark from the folder, which had not read the line.
 
-**Test.** `SecondMachineTest.aPutOnALineThatFollowsFromAReferenceKeepsThat`, which is expected to fail.
+**Fix.** Such a line can have only one reference, so every reader gives a bid without one that of the bid below it.
+
+**Cost.** None. A folder that has skipped the book with the reference needs the lot's name too.
+
+**Test.** `SecondMachineTest`.

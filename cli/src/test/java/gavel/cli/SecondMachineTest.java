@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of an account's folders has not seen what another did. */
 class SecondMachineTest extends Market {
@@ -29,9 +28,6 @@ class SecondMachineTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a put takes the reference from the folder, which has not read the line",
-            withExceptions = AssertionError.class)
     void aPutOnALineThatFollowsFromAReferenceKeepsThat() throws IOException {
         Path other = withAStep("named", "2099-03-01T00:00Z");
         String line = json("bid list").required(0).required("line").asText();

@@ -32,7 +32,7 @@ final class Buried {
             if (word.isProven()) {
                 boolean isSingle = !word.isInSet() && !word.sweeps();
                 boolean hasNewName =
-                        isSingle && !word.isWithdrawal() && names.add(Map.entry(word.name(), word.reference));
+                        isSingle && !word.isWithdrawal() && names.add(Map.entry(word.sealedMark, word.reference));
                 if (isPast && isSingle && !hasNewName && (hasTie || !word.isTied())) {
                     slots.add(word.slot);
                 }

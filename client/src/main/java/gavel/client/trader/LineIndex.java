@@ -137,6 +137,9 @@ final class LineIndex {
         count += line.isEmpty() ? 1 : 0;
         insert(line, word);
         noteMark(word);
+        if (!word.isWithdrawal() && word.id.line().number().isEmpty() && !word.listing.mayHaveChosenLines()) {
+            passOnTheReference(line, word);
+        }
         if (lowestDated(line).equals(word)) {
             sweeps(lot).forEach(sweep -> sweep(line, sweep));
         }
@@ -190,6 +193,21 @@ final class LineIndex {
         if (position < 0) {
             line.add(-position - 1, word);
         }
+    }
+
+    /** A line that follows from a reference has no other, even if a bid came from a folder that had not read the line. */
+    private static void passOnTheReference(List<Word> line, Word bid) {
+        int at = line.indexOf(bid);
+        if (!bid.isNamed()) {
+            line.subList(at + 1, line.size()).stream()
+                    .filter(below -> !below.isWithdrawal())
+                    .findFirst()
+                    .ifPresent(below -> bid.mark = below.name());
+        }
+        line.subList(0, at).reversed().stream()
+                .filter(above -> !above.isWithdrawal())
+                .takeWhile(above -> bid.isNamed() && !above.isNamed())
+                .forEachOrdered(above -> above.mark = bid.mark);
     }
 
     private void noteMark(Word word) {
