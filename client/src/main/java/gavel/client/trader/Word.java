@@ -218,9 +218,10 @@ final class Word {
         return !isProven() && against.equals(Optional.of(Reason.CANCELLED));
     }
 
+    /** A receipt may be that of a later copy, so the tally's row goes first. */
     Optional<Rank> rank() {
-        return receipt.map(it -> commit.isPresent() ? it.rank().ofMember(entry.memberIndex(0)) : it.rank())
-                .or(() -> revealed.map(it -> it.row().rank()))
+        return revealed.map(it -> it.row().rank())
+                .or(() -> receipt.map(it -> commit.isPresent() ? it.rank().ofMember(entry.memberIndex(0)) : it.rank()))
                 .or(() -> rankByRows);
     }
 
