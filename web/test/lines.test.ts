@@ -6,6 +6,7 @@ import { type TestContext, test } from "node:test";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { Clock } from "../src/client/clock.ts";
 import { Delivery } from "../src/client/delivery.ts";
+import { lineDigits } from "../src/client/entry.ts";
 import { allFollowed } from "../src/client/following.ts";
 import * as gavel from "../src/client/index.ts";
 import { noteReceipt } from "../src/client/links.ts";
@@ -485,7 +486,7 @@ test("a tied change acts on the line that Java finds for it", () => {
     const commits = books.map((revision: number) => ({ ...word, revision, tag: digits(revision), sweeps: true }));
     const acting = allFollowed([...words, ...commits]).slice(0, words.length);
     assert.deepEqual(
-      acting.map(({ line }) => line),
+      acting.map(({ line }) => lineDigits(line)),
       lines,
     );
   }

@@ -85,7 +85,7 @@ export function lineDigits(line: Line): Hex {
   return line.toString(16).padStart(LINE_DIGITS, "0");
 }
 
-function lineOf(digits: Hex): Line {
+export function lineOf(digits: Hex): Line {
   const number = Number.parseInt(digits, 16);
   return Number.isSafeInteger(number) ? number : digits;
 }

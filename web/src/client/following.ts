@@ -1,5 +1,5 @@
 /** The line on which each tied change of one key on one lot acts. Vectors hold it to Java's `Following`. */
-import { type Line, lineDigits, NO_MARK, NO_TAG } from "./entry.ts";
+import { type Line, lineDigits, lineOf, NO_MARK, NO_TAG } from "./entry.ts";
 import { isLater, topFirst, type Word } from "./history.ts";
 
 /** One book, and what came after it until the next. */
@@ -19,7 +19,8 @@ const asksTheSame = (a: Word, b: Word | undefined) =>
 
 const nameOf = (line: Line, revision: number) => `${lineDigits(line)}/${revision}`;
 
-function follow(change: Word, line: Line, bid: Word | undefined, then: Era, now: Era): Line {
+function follow(change: Word, seen: number, bid: Word | undefined, then: Era, now: Era): Line {
+  const line = bid?.line ?? change.line;
   const areNamed = (row: Word) => isNamed(row) && isNamed(change);
   const there = now.rows.get(lineDigits(line));
   const isFree = (row: Word) => !now.taken.has(lineDigits(row.line));
@@ -27,12 +28,18 @@ function follow(change: Word, line: Line, bid: Word | undefined, then: Era, now:
   const like =
     rows.find((row) => isFree(row) && areNamed(row) && row.mark === change.mark) ??
     [...(there ? [there] : []), ...rows].find((row) => isFree(row) && !areNamed(row) && asksTheSame(row, bid));
+  if (like) {
+    now.found.set(nameOf(change.line, seen), like.line);
+    now.taken.add(lineDigits(like.line));
+    return like.line;
+  }
   const isAnothers =
     there &&
     (areNamed(there)
       ? there.mark !== change.mark
       : [...then.bids].some(([digits, old]) => digits !== lineDigits(line) && asksTheSame(there, old)));
-  return like?.line ?? (isAnothers ? change.slot.slice(0, 32) : line);
+  const own = BigInt(`0x${lineDigits(change.line)}`) ^ (BigInt(seen) << 64n);
+  return isAnothers ? lineOf(own.toString(16).padStart(32, "0")) : line;
 }
 
 /**
@@ -58,9 +65,7 @@ function followed<W extends Word>(words: W[], wholeBooks: W[]): W[] {
       line = placed.get(name)?.line ?? line;
       if (book && book.revision > tiedTo) {
         const then = era(books.find(({ revision }) => revision <= tiedTo));
-        line = now.found.get(name) ?? follow(word, line, placed.get(name), then, now);
-        now.found.set(name, line);
-        now.taken.add(lineDigits(line));
+        line = now.found.get(name) ?? follow(word, tiedTo, placed.get(name), then, now);
       }
     }
     const acting = line === word.line ? word : { ...word, line };

@@ -24,7 +24,6 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
         for (Instruction it : all) {
             placed.add(it.tie()
                     .map(tie -> it.on(tie.follow(
-                            it,
                             placed.stream()
                                     .filter(earlier -> earlier.listing() == it.listing() && earlier.bars() == it.bars())
                                     .filter(earlier -> earlier.place().meets(Place.lot(tie.line.lot())))
@@ -35,7 +34,7 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
         return placed;
     }
 
-    private Place follow(Instruction change, List<Instruction> earlier, Map<Instruction, Map<Tie, Place>> found) {
+    private Place follow(List<Instruction> earlier, Map<Instruction, Map<Tie, Place>> found) {
         Place was = source.filter(it -> it.tie().isPresent() && earlier.contains(it))
                 .map(it -> earlier.get(earlier.indexOf(it)).place())
                 .orElse(line);
@@ -55,7 +54,7 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
                 .sorted(Comparator.comparing((Place place) -> !place.equals(was))
                         .thenComparingInt(place -> place.number() == 0 ? Integer.MAX_VALUE : place.number()))
                 .toList();
-        Place now = Optional.ofNullable(others.get(this))
+        Optional<Place> like = Optional.ofNullable(others.get(this))
                 .or(() -> Stream.concat(
                                 free.stream()
                                         .filter(place -> areNamed(rows.get(place))
@@ -64,12 +63,11 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
                                         .filter(place -> isOpened
                                                 && !areNamed(rows.get(place))
                                                 && rows.get(place).ask().equals(bid.ask())))
-                        .findFirst())
-                .orElseGet(() -> isAnothers(rows.get(was), was, earlier.subList(0, earlier.indexOf(late.getFirst())))
-                        ? new Place(line.lot(), "of its own " + change.step() + line.line())
-                        : was);
-        others.put(this, now);
-        return now;
+                        .findFirst());
+        like.ifPresent(place -> others.put(this, place));
+        return like.orElseGet(() -> isAnothers(rows.get(was), was, earlier.subList(0, earlier.indexOf(late.getFirst())))
+                ? new Place(line.lot(), "of its own " + seen + " " + header.line())
+                : was);
     }
 
     /** "It has another reference, or asks what another line's bid did before the book." */

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.Objects;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Following;
 import gavel.protocol.bid.Line;
@@ -79,15 +80,15 @@ final class TiedChanges {
                 .filter(word -> word.isTied() || mayCount(word))
                 .sorted(Comparator.comparing(word -> word.precedence))
                 .toList();
-        NavigableSet<Precedence> books = index.books().stream()
-                .filter(TiedChanges::mayCount)
+        NavigableSet<Precedence> books = index.sweeps(lot)
+                .filter(sweep -> sweep.isInSet() && mayCount(sweep))
                 .map(book -> book.precedence.date())
                 .collect(Collectors.toCollection(TreeSet::new));
-        List<Line> lines =
-                Following.lines(upwards.stream().map(TiedChanges::said).toList(), books);
-        for (int at = 0; at < lines.size(); at++) {
-            if (!lines.get(at).equals(upwards.get(at).id.line())) {
-                move.accept(upwards.get(at), lines.get(at));
+        Following rule = new Following(date -> Objects.requireNonNullElse(books.floor(date), Following.NO_BOOK));
+        for (Word word : upwards) {
+            Line line = rule.take(said(word));
+            if (!line.equals(word.id.line())) {
+                move.accept(word, line);
             }
         }
     }

@@ -2,23 +2,26 @@ package gavel.protocol.bid;
 
 import gavel.wire.Digest;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Finds the line on which each {@link Scope.Tied tied} change of one key on one lot acts, by the rule in docs/results.md. The tally
- * and the trader both ask it. No entry is looked at more than a few times.
+ * and the trader both ask it. It keeps something for each bid, which an allowance bounds, and nothing for a withdrawal. A sender
+ * chooses what is looked up, so nothing is hashed.
  */
 public final class Following {
+    /** In place of a book's date. */
+    public static final Precedence NO_BOOK = new Precedence(0, false, Digest.ZERO);
+
     /**
      * All that the rule reads of an entry.
      *
@@ -32,27 +35,37 @@ public final class Following {
     }
 
     /** How a change names its bid. */
-    private record Name(Line line, long revision) {}
+    private record Name(Line line, long revision) {
+        static final Comparator<Name> ORDER = Comparator.comparing(Name::line).thenComparingLong(Name::revision);
+    }
 
     /** A bid, and the line on which it acts. */
     private record Placed(Line line, Content content) {}
 
     /** Rows are looked up by their mark alone, by their content alone, and by their content and the lack of a reference. */
     private record Likeness(long mark, Content content) {
-        private static final long ANY = 1;
+        static final long ANY = 1;
+        static final Comparator<Likeness> ORDER =
+                Comparator.comparingLong(Likeness::mark).thenComparing(Likeness::content, BY_CONTENT);
     }
 
-    /** One book, and what came after it until the next. */
-    private static final class Era {
-        private final Map<Line, Said> rows = new TreeMap<>();
-        private Map<Line, Content> bids = new TreeMap<>();
-        private final Map<Likeness, Deque<Line>> alike = new HashMap<>();
-        private final Map<Name, Line> found = new HashMap<>();
-        private final Set<Line> taken = new HashSet<>();
-        private final Map<Content, Set<Line>> lastAsked = new HashMap<>();
+    private static final Comparator<Content> BY_CONTENT =
+            Comparator.comparingLong(Content::cents).thenComparingInt(Content::megawatts);
+
+    /** The latest book, and which of its rows changes have found. */
+    private static final class Book {
+        final Precedence date;
+        final Map<Line, Said> rows = new TreeMap<>();
+        final Map<Name, Line> found = new TreeMap<>(Name.ORDER);
+        final Set<Line> taken = new TreeSet<>();
+        private final Map<Likeness, Deque<Line>> alike = new TreeMap<>(Likeness.ORDER);
+
+        Book(Precedence date) {
+            this.date = date;
+        }
 
         /** Call it once it has all its rows. */
-        private Optional<Line> firstFree(Likeness likeness) {
+        Optional<Line> firstFree(Likeness likeness) {
             if (alike.isEmpty()) {
                 rows.forEach((line, row) -> Stream.of(
                                 new Likeness(Likeness.ANY, row.content),
@@ -68,107 +81,86 @@ public final class Following {
             }
             return Optional.ofNullable(lines.peekFirst());
         }
+    }
 
-        /** Call it once it is over. */
-        private boolean endedWithAnother(Content content, Line than) {
-            if (lastAsked.isEmpty()) {
-                bids.forEach((line, asked) ->
-                        lastAsked.computeIfAbsent(asked, _ -> new HashSet<>(2)).add(line));
-            }
-            return content.isOpen()
-                    && lastAsked.getOrDefault(content, Set.of()).stream().anyMatch(line -> !line.equals(than));
+    /** A bid that a book has ended, with the date of the book before that one. */
+    private record Ended(Precedence since, Content content, Line line) {
+        static final Comparator<Ended> BUT_FOR_ITS_LINE =
+                Comparator.comparing(Ended::since).thenComparing(Ended::content, BY_CONTENT);
+    }
+
+    private final UnaryOperator<Precedence> lastBook;
+    private final Map<Name, Placed> placed = new TreeMap<>(Name.ORDER);
+    private final Map<Line, Content> standing = new TreeMap<>();
+    private final NavigableSet<Ended> ended = new TreeSet<>(Ended.BUT_FOR_ITS_LINE.thenComparing(Ended::line));
+    private Book book = new Book(NO_BOOK);
+
+    /** @param lastBook gives the {@link Precedence#date date} of the last book that covers the lot, up to and with a date */
+    public Following(UnaryOperator<Precedence> lastBook) {
+        this.lastBook = lastBook;
+    }
+
+    /** Takes the entries that count, by rising {@link Precedence} and without commits, and returns the line of each. */
+    public Line take(Said said) {
+        Precedence last = lastBook.apply(said.precedence.date());
+        if (!last.equals(book.date)) {
+            standing.forEach((line, content) -> ended.add(new Ended(book.date, content, line)));
+            standing.clear();
+            book = new Book(last);
         }
-    }
-
-    private static final Precedence NO_BOOK = new Precedence(0, false, Digest.ZERO);
-
-    private final NavigableSet<Precedence> books;
-    private final NavigableSet<Precedence> booksOfTheLot = new TreeSet<>(Set.of(NO_BOOK));
-    private final Map<Precedence, Era> eras = new TreeMap<>();
-    private final Map<Name, Placed> placed = new HashMap<>();
-
-    private Following(NavigableSet<Precedence> books) {
-        this.books = books;
-    }
-
-    /**
-     * Each entry's line, in their order.
-     *
-     * @param upwards the entries that count, by rising {@link Precedence} and without commits
-     * @param books the {@link Precedence#date dates} of the key's whole books
-     */
-    public static List<Line> lines(List<Said> upwards, NavigableSet<Precedence> books) {
-        Following rule = new Following(books);
-        upwards.stream()
-                .filter(said -> said.scope.equals(Scope.SWEEP) && said.precedence.tag() != Entries.NO_TAG)
-                .forEach(sweep -> rule.booksOfTheLot.add(sweep.precedence.date()));
-        return upwards.stream().map(rule::take).toList();
-    }
-
-    private Line take(Said said) {
-        Precedence book = lastBook(said.precedence.date());
-        Line line = said.scope instanceof Scope.Tied(long seen) ? follow(said, seen, book) : said.line;
-        Era era = era(book);
-        if (said.scope.equals(Scope.SWEEP) && !said.precedence.date().equals(book)) {
-            era.bids = new TreeMap<>();
+        boolean isInTheBook = said.precedence.date().equals(last);
+        Line line = said.scope instanceof Scope.Tied(long seen) ? follow(said, new Name(said.line, seen)) : said.line;
+        if (said.scope.equals(Scope.SWEEP) && !isInTheBook) {
+            standing.clear();
         } else if (said.precedence.withdrawal()) {
-            era.bids.remove(line);
+            standing.remove(line);
         } else {
-            era.bids.put(line, said.content);
+            standing.put(line, said.content);
             placed.put(new Name(said.line, said.precedence.revision()), new Placed(line, said.content));
-            if (said.precedence.date().equals(book)) {
-                era.rows.put(line, said);
+            if (isInTheBook) {
+                book.rows.put(line, said);
             }
         }
         return line;
     }
 
-    private Line follow(Said change, long seen, Precedence book) {
-        Name name = new Name(change.line, seen);
-        Placed bid = placed.getOrDefault(name, new Placed(change.line, Content.NONE));
-        if (book.revision() <= seen) {
+    private Line follow(Said change, Name name) {
+        Placed bid = placed.getOrDefault(name, new Placed(name.line, Content.NONE));
+        if (book.date.revision() <= name.revision) {
             return bid.line;
         }
-        Era then = era(lastBook(new Precedence(seen, false, Digest.ZERO)));
-        Era now = era(book);
-        return now.found.computeIfAbsent(name, _ -> {
-            Line line = rowLike(change, bid, now)
-                    .orElseGet(() -> isAnothers(change, bid.line, then, now)
-                            ? Line.startOf(change.precedence.slot())
-                            : bid.line);
-            now.taken.add(line);
-            return line;
+        Optional<Line> row = Optional.ofNullable(book.found.get(name)).or(() -> rowLike(change, bid));
+        row.ifPresent(line -> {
+            book.found.put(name, line);
+            book.taken.add(line);
         });
+        return row.orElseGet(() -> isAnothers(change, name, bid.line)
+                ? new Line(name.line.high() ^ name.revision, name.line.low())
+                : bid.line);
     }
 
-    private static Optional<Line> rowLike(Said change, Placed bid, Era now) {
+    private Optional<Line> rowLike(Said change, Placed bid) {
         Optional<Line> named =
-                change.isNamed() ? now.firstFree(new Likeness(change.mark, Content.NONE)) : Optional.empty();
+                change.isNamed() ? book.firstFree(new Likeness(change.mark, Content.NONE)) : Optional.empty();
         if (named.isPresent() || !bid.content.isOpen()) {
             return named;
         }
-        return Optional.ofNullable(now.rows.get(bid.line))
+        return Optional.ofNullable(book.rows.get(bid.line))
                 .filter(row -> row.content.equals(bid.content) && !(row.isNamed() && change.isNamed()))
                 .map(Said::line)
-                .filter(line -> !now.taken.contains(line))
-                .or(() -> now.firstFree(new Likeness(change.isNamed() ? Entries.NO_MARK : Likeness.ANY, bid.content)));
+                .filter(line -> !book.taken.contains(line))
+                .or(() -> book.firstFree(new Likeness(change.isNamed() ? Entries.NO_MARK : Likeness.ANY, bid.content)));
     }
 
     /** Otherwise the row on that line is taken for the bid at a new price. */
-    private static boolean isAnothers(Said change, Line line, Era then, Era now) {
-        Said row = now.rows.get(line);
-        return row != null
-                && (row.isNamed() && change.isNamed()
-                        ? row.mark != change.mark
-                        : then.endedWithAnother(row.content, line));
-    }
-
-    private Precedence lastBook(Precedence date) {
-        return Stream.concat(Stream.ofNullable(books.floor(date)), Stream.ofNullable(booksOfTheLot.floor(date)))
-                .reduce(NO_BOOK, (one, other) -> other.overrides(one) ? other : one);
-    }
-
-    private Era era(Precedence book) {
-        return eras.computeIfAbsent(book, _ -> new Era());
+    private boolean isAnothers(Said change, Name name, Line line) {
+        Said row = book.rows.get(line);
+        if (row == null || (row.isNamed() && change.isNamed())) {
+            return row != null && row.mark != change.mark;
+        }
+        Ended like = new Ended(lastBook.apply(new Precedence(name.revision, false, Digest.ZERO)), row.content, line);
+        return row.content.isOpen()
+                && Stream.of(ended.lower(like), ended.higher(like))
+                        .anyMatch(other -> other != null && Ended.BUT_FOR_ITS_LINE.compare(other, like) == 0);
     }
 }

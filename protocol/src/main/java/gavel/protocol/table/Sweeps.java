@@ -3,6 +3,7 @@ package gavel.protocol.table;
 import static gavel.protocol.table.EntryTable.NONE;
 import static gavel.protocol.table.EntryTable.NO_LOT;
 
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.NavigableSet;
 import gavel.protocol.bid.Scope;
@@ -103,13 +104,21 @@ public final class Sweeps {
                         .anyMatch(sweep -> sweep != NONE && table.revision(sweep) > seen);
     }
 
-    /** The dates of the key's books. */
-    public NavigableSet<Precedence> books(int key) {
-        NavigableSet<Precedence> dates = new TreeSet<>();
-        for (int book = latest(reach(key, NO_LOT)); book != NONE; book = bookBefore[table.set(book)]) {
-            dates.add(table.date(book));
-        }
-        return dates;
+    /** Those that are in sets, and so make books. */
+    public Sweeps books() {
+        return new Sweeps(
+                table, Arrays.stream(rows).filter(row -> table.set(row) != NONE).toArray());
+    }
+
+    /** The date of the key's latest sweep that reaches the lot, up to and with this date. */
+    public Optional<Precedence> lastUpTo(int key, int lot, Precedence date) {
+        // A lower tag is later, and after 0 comes the highest of the next revision.
+        long revision = date.revision() + (date.tag() == 0 ? 1 : 0);
+        return IntStream.of(NO_LOT, lot)
+                .map(reached -> lastBefore(reach(key, reached), revision, date.tag() - 1))
+                .filter(sweep -> sweep != NONE)
+                .mapToObj(table::date)
+                .max(Precedence::compareTo);
     }
 
     private boolean isAbove(int sweep, int row) {

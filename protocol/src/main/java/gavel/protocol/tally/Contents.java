@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import org.jspecify.annotations.Nullable;
 import gavel.protocol.bid.LineRules;
 import java.util.function.IntToLongFunction;
 import gavel.protocol.bid.Amounts;
@@ -21,7 +22,7 @@ final class Contents {
     final long[][] cents;
     final int[][] mws;
 
-    final MovedChanges moved;
+    private volatile @Nullable MovedChanges moved;
 
     /** Each pass of the clearing needs them, and every one is far from the cache. */
     private final Map<HashedPages, OfRun> gathered = new ConcurrentHashMap<>();
@@ -31,7 +32,6 @@ final class Contents {
         this.standings = standings;
         this.cents = lanes.stream().map(opened::amounts).toArray(long[][]::new);
         this.mws = lanes.stream().map(opened::megawatts).toArray(int[][]::new);
-        this.moved = new MovedChanges(standings, this);
     }
 
     /** Fills the arrays with what the run's rows from {@code first} on publish. */
@@ -45,8 +45,23 @@ final class Contents {
         System.arraycopy(all.mws, first - all.first, theirMws, 0, theirMws.length);
     }
 
+    /** The first job that needs it works it out, since one account can make that take seconds. */
+    MovedChanges moved() {
+        MovedChanges known = moved;
+        return known != null ? known : judgeMoves();
+    }
+
+    private synchronized MovedChanges judgeMoves() {
+        MovedChanges known = moved;
+        if (known == null) {
+            known = new MovedChanges(standings, this);
+            moved = known;
+        }
+        return known;
+    }
+
     Standing standing(HashedPages run, int row) {
-        return moved.standing(run.slot(row), run.standing(row));
+        return moved().standing(run.slot(row), run.standing(row));
     }
 
     long cents(int slot) {
@@ -63,7 +78,7 @@ final class Contents {
     int tieSlot(int bid) {
         int mw = mw(bid);
         IntToLongFunction amounts = slot -> mw(slot) == mw ? cents(slot) : Amounts.UNOPENABLE;
-        return moved.hasJudged(bid) ? LineRules.tieEntry(moved, bid, amounts) : standings.tieSlot(bid, amounts);
+        return moved().hasJudged(bid) ? LineRules.tieEntry(moved(), bid, amounts) : standings.tieSlot(bid, amounts);
     }
 
     /** The positions of these valid bids, in the order in which they win ties. */

@@ -3,20 +3,15 @@ package gavel.protocol.tally;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Following;
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
-import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.SlotTable;
 import gavel.protocol.table.EntryTable;
 import gavel.protocol.table.Sweeps;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Judges again the lots on which a book has come between a tied change and its bid. A bid with no reference is known by what it
@@ -24,53 +19,56 @@ import java.util.stream.IntStream;
  */
 final class MovedChanges implements LineRules.Table {
     private final Standings before;
+    private final Contents contents;
     private final Register register;
     private final EntryTable table;
     private final Sweeps sweeps;
 
-    /** The slots that have a place in {@link #standings}, and the lots where one differs from its page's. */
+    // By slot. The last two hold only for those that are judged.
     private final BitSet judged = new BitSet();
+    private final BitSet stands = new BitSet();
+    private final BitSet unfunded = new BitSet();
 
-    private final BitSet lots = new BitSet();
-    private final Map<Integer, Standing> standings = new HashMap<>();
+    /** Those where a standing differs from its page's. */
+    private final BitSet changedLots = new BitSet();
+
+    /** For the bids that have another entry below them than on the line that they name. */
     private final Map<Integer, Integer> belows = new HashMap<>();
 
     MovedChanges(Standings before, Contents contents) {
         this.before = before;
+        this.contents = contents;
         this.register = before.register();
         this.table = register.table();
         this.sweeps = register.lines().sweeps();
-        register.overtakenChanges()
-                .filter(slot -> before.standing(slot).counts())
-                .boxed()
-                .collect(Collectors.groupingBy(table::key, Collectors.mapping(table::lot, Collectors.toSet())))
-                .forEach((key, itsLots) -> {
-                    int[] slots = Arrays.stream(register.slotsOfKey(key))
-                            .filter(slot -> register.lines().has(slot)
-                                    && before.standing(slot).counts())
-                            .toArray();
-                    NavigableSet<Precedence> books = sweeps.books(key);
-                    Arrays.stream(slots)
-                            .filter(slot -> itsLots.contains(table.lot(slot)))
-                            .boxed()
-                            .collect(Collectors.groupingBy(table::lot))
-                            .forEach((_, onLot) -> judge(onLot, books, contents));
-                    fund(key, slots);
-                });
-        standings.forEach((slot, standing) -> {
-            if (standing != before.standing(slot)) {
-                lots.set(table.lot(slot));
-            }
+        BitSet overtaken = new BitSet();
+        BitSet keys = new BitSet();
+        register.overtakenChanges().filter(this::counts).forEach(slot -> {
+            overtaken.set(slot);
+            keys.set(table.key(slot));
         });
+        if (!keys.isEmpty()) {
+            Sweeps books = sweeps.books();
+            SlotTable lines = new SlotTable(1, table.salt(), register.overflow());
+            keys.stream().forEach(key -> judge(key, overtaken, books, lines));
+        }
+        judged.stream()
+                .filter(slot -> standing(slot, before.standing(slot)) != before.standing(slot))
+                .forEach(slot -> changedLots.set(table.lot(slot)));
     }
 
     /** @param onItsPage what the rules gave before the opening */
     Standing standing(int slot, Standing onItsPage) {
-        return judged.get(slot) ? standings.getOrDefault(slot, onItsPage) : onItsPage;
+        if (!judged.get(slot)) {
+            return onItsPage;
+        } else if (table.isWithdrawal(slot)) {
+            return stands.get(slot) ? Standing.APPLIED : Standing.VOID;
+        }
+        return !stands.get(slot) ? Standing.WITHDRAWN : unfunded.get(slot) ? Standing.UNFUNDED : Standing.FUNDED;
     }
 
     boolean hasChanged(int lot) {
-        return lots.get(lot);
+        return changedLots.get(lot);
     }
 
     boolean hasJudged(int slot) {
@@ -92,25 +90,57 @@ final class MovedChanges implements LineRules.Table {
         return register.ranksBefore(slot, other);
     }
 
-    private void judge(List<Integer> onLot, NavigableSet<Precedence> books, Contents contents) {
-        int[] downwards = onLot.stream().mapToInt(slot -> slot).toArray();
-        register.lines().sortDownwards(downwards);
-        List<Integer> upwards = IntStream.of(downwards).boxed().toList().reversed();
-        List<Line> lines = Following.lines(
-                upwards.stream().map(slot -> said(slot, contents)).toList(), books);
-        Map<Line, Integer> tops = new TreeMap<>();
-        for (int at = 0; at < lines.size(); at++) {
-            int slot = upwards.get(at);
-            Integer below = tops.put(lines.get(at), slot);
-            belows.put(slot, below == null || sweeps.parts(slot, below) ? LineRules.NONE : below);
-            set(slot, table.isWithdrawal(slot) ? Standing.VOID : Standing.WITHDRAWN);
-        }
-        tops.values().stream()
-                .filter(top -> !sweeps.ends(top))
-                .forEach(top -> set(top, table.isWithdrawal(top) ? Standing.APPLIED : Standing.FUNDED));
+    private boolean counts(int slot) {
+        return register.lines().has(slot) && before.standing(slot).counts();
     }
 
-    private Following.Said said(int slot, Contents contents) {
+    /** @param lines each has its last slot, plus one */
+    private void judge(int key, BitSet overtaken, Sweeps books, SlotTable lines) {
+        int[] slots = Arrays.stream(register.slotsOfKey(key))
+                .filter(this::counts)
+                .mapToLong(slot -> (long) table.lot(slot) << Integer.SIZE | slot)
+                .sorted()
+                .mapToInt(lotAndSlot -> (int) lotAndSlot)
+                .toArray();
+        for (int from = 0, to = 0; from < slots.length; from = to) {
+            int lot = table.lot(slots[from]);
+            while (to < slots.length && table.lot(slots[to]) == lot) {
+                to++;
+            }
+            if (Arrays.stream(slots, from, to).anyMatch(overtaken::get)) {
+                judge(
+                        Arrays.copyOfRange(slots, from, to),
+                        new Following(date -> books.lastUpTo(key, lot, date).orElse(Following.NO_BOOK)), lines);
+            }
+        }
+        if (!before.hasCreditLimit()) {
+            fund(key, slots);
+        }
+    }
+
+    private void judge(int[] onLot, Following rule, SlotTable lines) {
+        register.lines().sortDownwards(onLot);
+        int firstLine = lines.size();
+        for (int at = onLot.length - 1; at >= 0; at--) {
+            int slot = onLot[at];
+            int line = lines.add(rule.take(said(slot)).of(table.key(slot), table.lot(slot)));
+            int last = (int) lines.get(line, 0) - 1;
+            lines.set(line, 0, slot + 1L);
+            judged.set(slot);
+            int below = last < 0 || sweeps.parts(slot, last) ? LineRules.NONE : last;
+            if (!table.isWithdrawal(slot) && below != register.lines().below(slot)) {
+                belows.put(slot, below);
+            }
+        }
+        for (int line = firstLine; line < lines.size(); line++) {
+            int top = (int) lines.get(line, 0) - 1;
+            if (!sweeps.ends(top)) {
+                stands.set(top);
+            }
+        }
+    }
+
+    private Following.Said said(int slot) {
         long cents = contents.cents(slot);
         int mw = contents.mw(slot);
         boolean opens = !table.isWithdrawal(slot)
@@ -125,21 +155,17 @@ final class MovedChanges implements LineRules.Table {
     }
 
     private void fund(int key, int[] slots) {
-        if (!before.hasCreditLimit()) {
-            int[] bids = Arrays.stream(slots)
-                    .filter(slot -> switch (standing(slot, before.standing(slot))) {
-                        case FUNDED, UNFUNDED -> true;
-                        default -> false;
-                    })
-                    .toArray();
-            register.sortByRank(bids);
-            Arrays.stream(bids).forEach(bid -> set(bid, Standing.FUNDED));
-            LineRules.fund(this, bids, before.fundsCents(key), bid -> set(bid, Standing.UNFUNDED));
+        int[] bids = Arrays.stream(slots)
+                .filter(slot -> switch (standing(slot, before.standing(slot))) {
+                    case FUNDED, UNFUNDED -> true;
+                    default -> false;
+                })
+                .toArray();
+        for (int bid : bids) {
+            judged.set(bid);
+            stands.set(bid);
         }
-    }
-
-    private void set(int slot, Standing standing) {
-        judged.set(slot);
-        standings.put(slot, standing);
+        register.sortByRank(bids);
+        LineRules.fund(this, bids, before.fundsCents(key), unfunded::set);
     }
 }

@@ -115,6 +115,10 @@ public final class Register {
         return table;
     }
 
+    PagedRows.Overflow overflow() {
+        return overflow;
+    }
+
     Copies copies() {
         return copies;
     }

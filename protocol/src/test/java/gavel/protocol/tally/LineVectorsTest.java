@@ -2,6 +2,7 @@ package gavel.protocol.tally;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.TreeSet;
 import java.util.NavigableSet;
@@ -212,10 +213,12 @@ class LineVectorsTest {
                         bid.line(), revision, false, ends, false, Optional.of(bid.revision()), bid.mark(), cents));
             }
         }
-        NavigableSet<Precedence> dates = books.stream()
+        NavigableSet<Precedence> dates = Stream.concat(
+                        books.stream(), steps.stream().filter(Step::sweeps).map(Step::revision))
                 .map(book -> new Precedence(book, book, false, Digest.ZERO))
                 .collect(Collectors.toCollection(TreeSet::new));
-        return new Moves(steps, books, Following.lines(steps.stream().map(Step::said).toList(), dates));
+        Following rule = new Following(date -> Objects.requireNonNullElse(dates.floor(date), Following.NO_BOOK));
+        return new Moves(steps, books, steps.stream().map(Step::said).map(rule::take).toList());
     }
 
     private WholeSet set(Revision now) {

@@ -59,6 +59,10 @@ class SetRulesTest {
             return new Sent(entry, seen.entry.revision(), index, commits, 32);
         }
 
+        Sent tiedTo(Sent bid) {
+            return new Sent(entry, bid.entry.revision(), index, commits, 8);
+        }
+
         Sent forged() {
             return new Sent(entry.copy(false), tag, index, commits);
         }
@@ -201,6 +205,34 @@ class SetRulesTest {
         Entry plain = new Entry(0, 0, 100, 90, Optional.empty(), 0, false, true, MadeUpDay.slot(random));
         assertThat(statuses(first, commit(first).sweeping(), new Sent(plain, 0, 0, Optional.empty())))
                 .containsExactly(LOST, WON);
+    }
+
+    @Test
+    void aTiedWithdrawalEndsItsBidWhereverALateBookPutsIt() {
+        Sent bid = single(0, 1, 0, 30);
+        Sent change = withdrawal(1, 2).tiedTo(bid);
+
+        assertThat(statuses(bid, change, first, second)).startsWith(Status.WITHDRAWN, Status.APPLIED);
+        assertThat(statuses(bid, change, first, second, commit.sweeping()))
+                .containsExactly(Status.WITHDRAWN, Status.APPLIED, Status.WON, Status.WITHDRAWN);
+    }
+
+    @Test
+    void aTiedChangeThatGetsALineOfItsOwnNeedsFundsOfItsOwn() {
+        Sent bid = single(0, 1, 0, 20);
+        Sent change = single(0, 1, 2, 60).tiedTo(bid);
+
+        assertThat(statuses(bid, single(0, 2, 0, 50), first, second, commit.sweeping(), change))
+                .containsExactly(Status.WITHDRAWN, Status.WITHDRAWN, Status.WON, Status.LOST, Status.UNFUNDED);
+    }
+
+    @Test
+    void aTiedChangeThatRepeatsItsBidHasTheRankOfTheRowThatItFinds() {
+        Sent bid = single(0, 2, 0, 50);
+        Sent change = single(0, 2, 2, 50).tiedTo(bid);
+
+        assertThat(statuses(bid, first, second, commit.sweeping(), single(1, 1, 0, 50), change))
+                .containsExactly(Status.WITHDRAWN, Status.WITHDRAWN, Status.LOST, Status.LOST, Status.WON);
     }
 
     private Sent withdrawal(int line, int ms) {
