@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `RankTest`. `BiddingTest` still marks the time before the result.
+**Tests.** `ShownRankTest`. `BiddingTest` still marks the time before the result.

@@ -92,18 +92,33 @@ class OfferedTermsTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(value = "revisions are remembered in one folder", withExceptions = AssertionError.class)
     void norDoesAnOlderBidDocumentComeBackFromAnotherMachine() throws IOException {
-        enrol("agent");
-        run(LIST + " --terms %s", offer(1, 500), name, file("terms", "border,reserve,deposit\n*,1,5000\n"));
-        run("account eic %s --exchange %s", Papers.TRADER, Papers.EXCHANGE);
-        Path other = copy();
-        if (run("bid set %s", bids(2, "1 10 9")).exit() != 0) {
-            throw new IllegalStateException("it was not set");
-        }
+        Path other = withTheSecondRevision("agent", "set");
+
+        assertThat(run("bid set %s --account %s", bids(1, "1 400 9"), other).err())
+                .contains("the account has set revision 2");
+        ok("bid set %s --account %s", bids(3, "1 20 9"), other);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a book's commit tells its revision", withExceptions = AssertionError.class)
+    void norIfTheLaterOneWasNoBook() throws IOException {
+        Path other = withTheSecondRevision("broker", "send");
 
         assertThat(run("bid set %s --account %s", bids(1, "1 400 9"), other).exit())
                 .isNotZero();
+    }
+
+    /** Returns a copy of the folder from before it. */
+    private Path withTheSecondRevision(String account, String verb) throws IOException {
+        enrol(account);
+        run(LIST + " --terms %s", offer(1, 500), name, file("terms", "border,reserve,deposit\n*,1,5000\n"));
+        run("account eic %s --exchange %s", Papers.TRADER, Papers.EXCHANGE);
+        Path other = copy();
+        if (run("bid " + verb + " %s", bids(2, "1 10 9")).exit() != 0) {
+            throw new IllegalStateException("it was not sent");
+        }
+        return other;
     }
 
     @Test

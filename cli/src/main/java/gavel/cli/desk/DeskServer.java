@@ -174,7 +174,10 @@ final class DeskServer implements AutoCloseable {
                             true,
                             "nothing was sent or stored: an instruction that was to go first was not confirmed, so the waiting bids are not placed again");
                 }
-                return bids.send(request, consent.get(), progress, caller);
+                Consent whole = form.document()
+                        .map(document -> document.forSending(desk.get().folder(), consent.get()))
+                        .orElseGet(consent);
+                return bids.send(request, whole, progress, caller);
             });
         });
         take(router.post(AUCTION + "book"), desk, http -> {

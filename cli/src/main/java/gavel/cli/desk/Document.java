@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import gavel.client.iec.Submission;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Wish;
 import gavel.protocol.Listing;
@@ -25,6 +26,12 @@ record Document(String name, String base64) {
 
     List<Wish> wishes(AccountFolder folder) {
         return new Submission(folder, name, newAcknowledgement(folder)).preview(content());
+    }
+
+    Consent forSending(AccountFolder folder, Consent consent) {
+        Submission submission = new Submission(folder, name, newAcknowledgement(folder));
+        var _ = submission.preview(content());
+        return submission.forSending(consent);
     }
 
     /** The answer has the acknowledgement, if there is one. The folder keeps a copy. */

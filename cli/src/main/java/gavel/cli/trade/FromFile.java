@@ -7,6 +7,7 @@ import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.iec.Submission;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
@@ -57,10 +58,12 @@ abstract class FromFile extends Placing {
     }
 
     @Override
-    final void beforeSending(Bids bids, Request request) {
-        if (submission != null) {
-            submission.begin(bids.listing(), request.isABook());
+    final Consent beforeSending(Bids bids, Request request) {
+        if (submission == null) {
+            return consent();
         }
+        submission.begin(bids.listing(), request.isABook());
+        return submission.forSending(consent());
     }
 
     @Override

@@ -33,8 +33,10 @@ abstract class Sending extends Instructing {
 
     abstract Consent consent();
 
-    /** The last chance to refuse, once the auction is known. */
-    void beforeSending(Bids bids, Request request) {}
+    /** The last chance to refuse, once the auction is known. Returns what to send the request with. */
+    Consent beforeSending(Bids bids, Request request) {
+        return consent();
+    }
 
     /** Prints the result. It throws if that is a failure for this command alone. */
     abstract void report(Client client, Outcome outcome);
@@ -46,10 +48,10 @@ abstract class Sending extends Instructing {
 
     @Override
     final Exit give(Client client, Trader trader, Bids bids, Request request) {
-        beforeSending(bids, request);
+        Consent consent = beforeSending(bids, request);
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
-            outcome = bids.send(request, consent(), bar);
+            outcome = bids.send(request, consent, bar);
         }
         listing = trader.bids(outcome.auction()).listing();
         report(client, outcome);

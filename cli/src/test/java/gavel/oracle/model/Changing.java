@@ -27,9 +27,13 @@ record Changing(Reading reading, Row row, boolean beneath) {
     private Stream<Course> courses() {
         boolean isWithdrawal = reading.given().verb() == Step.Verb.WITHDRAW;
         boolean meansItsBid = !row.reference().isEmpty()
-                || (isWithdrawal ? row.ask().isPresent() : row.line() == 0 && row.lot().equals(Row.DIVISIBLE));
+                || (isWithdrawal
+                        ? row.ask().isPresent()
+                        : row.line() == 0 && row.lot().equals(Row.DIVISIBLE));
         return onALine()
-                .flatMap(course -> course instanceof Send send && meansItsBid && !reading.given().isSealer()
+                .flatMap(course -> course instanceof Send send
+                                && meansItsBid
+                                && !reading.given().isSealer()
                         ? ties(send.sealed().getFirst().place()).map(tie -> send.tied(tie))
                         : Stream.of(course));
     }

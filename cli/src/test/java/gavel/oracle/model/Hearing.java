@@ -315,14 +315,19 @@ final class Hearing {
                                 && !it.isLaterThan(later)
                                 && end.terms().takes(later))
                         .filter(later -> !later.isBook() || end.world().hasArrived(later))
-                        .noneMatch(later -> known.placed(later).place().covers(known.placed(it).place()));
+                        .noneMatch(later -> known.placed(later)
+                                .place()
+                                .covers(known.placed(it).place()));
     }
 
     private boolean isOverridden(Instruction it) {
         return end.world()
                 .such((later, at) ->
                         at.arrived() && later.isLaterThan(it) && end.terms().takes(later))
-                .anyMatch(later -> end.firm().placed(later).place().meets(end.firm().placed(it).place()));
+                .anyMatch(later -> end.firm()
+                        .placed(later)
+                        .place()
+                        .meets(end.firm().placed(it).place()));
     }
 
     private void require(boolean holds, Rule rule, String detail) {

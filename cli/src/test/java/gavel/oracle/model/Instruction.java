@@ -1,9 +1,9 @@
 package gavel.oracle.model;
 
-import java.util.Optional;
 import gavel.oracle.history.Step.Machine;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -13,7 +13,8 @@ import java.util.Set;
  * @param listing counted from 0
  * @param bars how many revocations and suspensions came before it
  */
-record Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind, Optional<Tie> tie) {
+record Instruction(
+        int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind, Optional<Tie> tie) {
     Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind) {
         this(step, date, listing, bars, place, bids, kind, Optional.empty());
     }

@@ -1,8 +1,8 @@
 package gavel.client.clock;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * The validators' time for a direct instruction, which asks for none: this machine's best count, corrected as far as each word of a

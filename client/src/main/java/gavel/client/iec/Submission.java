@@ -1,6 +1,8 @@
 package gavel.client.iec;
 
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Consent;
+import gavel.client.trader.DocumentRevision;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Wish;
 import gavel.protocol.Listing;
@@ -83,6 +85,12 @@ public final class Submission {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** What to send its bids with, so that the account's machines know of each other's revisions. Call it once it has been read. */
+    public Consent forSending(Consent consent) {
+        BidDocument.Id read = Objects.requireNonNull(document).id();
+        return consent.forDocument(new DocumentRevision(read.name(), read.revision()));
     }
 
     /** Returns whether it wrote an acknowledgement. */

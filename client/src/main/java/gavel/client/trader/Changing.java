@@ -1,8 +1,8 @@
 package gavel.client.trader;
 
-import gavel.protocol.Edition;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 

@@ -9,6 +9,7 @@ import gavel.client.trader.Survey.Depth;
 import gavel.client.trader.Survey.Reading;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.math.BigInteger;
@@ -109,6 +110,11 @@ final class Command {
         if (!caller.goesAhead()) {
             throw refusal("its caller no longer waited for it");
         }
+        consent.document()
+                .flatMap(it -> auction.look(view -> it.outdated(view, auction.trader::sealing)))
+                .ifPresent(why -> {
+                    throw new NothingSent(List.of(why), List.of());
+                });
         Stored stored = store(arrival, reading, times);
         if (!stored.planned().isClean() && stored.timing().wasUnsure()) {
             stored = store(arrival, reading, withAQuickerOne(times));
@@ -291,7 +297,10 @@ final class Command {
                             auction.key(),
                             auction.terms(),
                             auction.trader.writeOnly,
-                            request instanceof Request.Book);
+                            request instanceof Request.Book,
+                            consent.document()
+                                    .map(it -> it.asNote(auction.key(), auction.id))
+                                    .orElse(Sealer.NO_NOTE));
             List<Word> members = book.members().stream().map(auction.store::add).toList();
             return new Stored(planned, timing, members, Optional.of(book.commit()));
         }

@@ -12,14 +12,20 @@ import java.util.stream.Stream;
  * @param kinds every slip of these kinds
  * @param ids single slips, as a preview showed them
  * @param shown the {@link Plan.Step#latest} of a preview's steps. The request then sends nothing if a line that it would set has changed
+ * @param document the one that the request is made of. It then sends nothing if the account has set a later revision
  */
-public record Consent(Set<Slip.Kind> kinds, Set<String> ids, Optional<Set<Digest>> shown) {
+public record Consent(
+        Set<Slip.Kind> kinds, Set<String> ids, Optional<Set<Digest>> shown, Optional<DocumentRevision> document) {
     public static final Consent NONE = of();
 
     public Consent {
         kinds = Set.copyOf(kinds);
         ids = Set.copyOf(ids);
         shown = shown.map(Set::copyOf);
+    }
+
+    public Consent(Set<Slip.Kind> kinds, Set<String> ids, Optional<Set<Digest>> shown) {
+        this(kinds, ids, shown, Optional.empty());
     }
 
     public Consent(Set<Slip.Kind> kinds, Set<String> ids) {
@@ -47,6 +53,15 @@ public record Consent(Set<Slip.Kind> kinds, Set<String> ids, Optional<Set<Digest
                 Optional.of(plan.steps().stream()
                         .flatMap(step -> step.latest().stream())
                         .collect(Collectors.toSet())));
+    }
+
+    public Consent forDocument(DocumentRevision its) {
+        return new Consent(kinds, ids, shown, Optional.of(its));
+    }
+
+    /** Whether the request can be checked only after a read. */
+    boolean needsARead() {
+        return shown.isPresent() || document.isPresent();
     }
 
     public boolean covers(Slip slip) {

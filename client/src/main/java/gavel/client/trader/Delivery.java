@@ -4,13 +4,10 @@ import gavel.client.trader.Survey.Depth;
 import gavel.client.trader.Survey.Reading;
 import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -89,8 +89,7 @@ final class Direct {
     }
 
     private static void requireDirect(Request request, Consent consent) {
-        if (!(request instanceof Request.Puts || request instanceof Request.Book)
-                || consent.shown().isPresent()) {
+        if (!(request instanceof Request.Puts || request instanceof Request.Book) || consent.needsARead()) {
             throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
         }
     }

@@ -1,7 +1,7 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Line;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import java.util.Optional;

@@ -92,7 +92,7 @@ final class Planner {
 
     /** Whether it is sealed the same whatever the account's bids are, so that it need not wait for them. */
     static boolean isDirect(Request request, Terms terms, Consent consent) {
-        return consent.shown().isEmpty()
+        return !consent.needsARead()
                 && switch (request) {
                     case Request.Book _, Request.Puts _ -> true;
                     case Request.Withdraw(List<BidName> names) ->

@@ -115,11 +115,17 @@ record Sealing(
         return found;
     }
 
-    Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly, boolean isWhole) {
-        Sealer sealer = new Sealer(cluster, auction);
-        List<Sealer.Value> values = values(drafts, key, terms);
+    /** What they hide, as far as the folder's keys can read it. */
+    Stream<Content> read(List<Word> words) {
+        List<Optional<BidKey>> found = bidKeys(auction, Word.bytes(words));
+        return IntStream.range(0, words.size())
+                .boxed()
+                .flatMap(i -> found.get(i).map(key -> words.get(i).entry.open(0, key)).stream());
+    }
+
+    Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly, boolean isWhole, Content note) {
         Sealer.SealedSet set =
-                isWhole ? sealer.sealBook(values, writeOnly, RANDOM) : sealer.sealPart(values, writeOnly, RANDOM);
+                new Sealer(cluster, auction).sealBook(values(drafts, key, terms), isWhole, note, writeOnly, RANDOM);
         return new Book(facts(drafts, set.members()).toList(), set.commit());
     }
 

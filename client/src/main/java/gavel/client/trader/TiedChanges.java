@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.Objects;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Following;
 import gavel.protocol.bid.Line;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,7 +44,8 @@ final class TiedChanges {
             booksByLot.computeIfAbsent(word.id.lot(), _ -> new TreeSet<>()).add(revision);
             boolean isBeneath = false;
             for (String lot : word.isCommit() ? seenByLot.keySet() : Set.of(word.id.lot())) {
-                Map<Long, Long> later = seenByLot.getOrDefault(lot, new TreeMap<>()).tailMap(revision);
+                Map<Long, Long> later =
+                        seenByLot.getOrDefault(lot, new TreeMap<>()).tailMap(revision);
                 isBeneath |= !later.isEmpty();
                 later.forEach((change, seen) -> overtake(lot, seen < revision ? change : 0));
             }

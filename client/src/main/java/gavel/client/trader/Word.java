@@ -1,11 +1,11 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Line;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;

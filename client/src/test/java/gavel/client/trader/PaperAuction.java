@@ -379,8 +379,8 @@ final class PaperAuction {
                     new Sealing(CLUSTER, setting.view().present().auction(), 0, keys.reversed(), Prepared::signed);
             Optional<Sealing.Book> book = Optional.of(planned.drafts())
                     .filter(_ -> planned.together())
-                    .map(drafts ->
-                            sealing.sealBook(drafts, key, setting.terms(), writeOnly, request instanceof Request.Book));
+                    .map(drafts -> sealing.sealBook(
+                            drafts, key, setting.terms(), writeOnly, request instanceof Request.Book, Sealer.NO_NOTE));
             List<Fact.Sealed> sealed = book.map(Sealing.Book::members)
                     .orElseGet(() -> sealing.seal(planned.drafts(), key, setting.terms(), writeOnly));
             Words present = setting.view().present();

@@ -290,7 +290,8 @@ public record Entries(byte[] bytes) {
     }
 
     private boolean needsV7(int index) {
-        return scope(index) instanceof Scope.Tied || (isMember(index) && scope(index).equals(Scope.SWEEP));
+        return scope(index) instanceof Scope.Tied
+                || (isMember(index) && scope(index).equals(Scope.SWEEP));
     }
 
     private boolean isDatedAndUnconditional(int index) {

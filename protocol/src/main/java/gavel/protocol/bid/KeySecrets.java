@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 public final class KeySecrets {
     private static final Domain MARK = new Domain("reference-mark");
     private static final Domain NAMED_LINE = new Domain("named-line");
+    private static final Domain DOCUMENT = new Domain("document-note");
     private static final Domain SALT = new Domain("entry-salt");
     private static final Domain TAG = new Domain("set-tag");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
@@ -43,6 +44,11 @@ public final class KeySecrets {
         return reference.isEmpty()
                 ? Entries.NO_MARK
                 : MARK.hash(seed, auction, lot, reference).w0();
+    }
+
+    /** Stands for a bid document's name in a commit, where it has the 52 bits of an amount. */
+    public long document(String name) {
+        return DOCUMENT.hash(seed, auction, name).w0() >>> 12;
     }
 
     /** Release 5.0.0 gave a short mark to a bid with no reference. */

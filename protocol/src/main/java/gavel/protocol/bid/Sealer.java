@@ -27,6 +27,9 @@ import java.util.stream.IntStream;
 
 /** Makes one auction's bids, withdrawals and sealed reserves. It does not look for mistakes in them. */
 public record Sealer(Cluster cluster, Digest auction) {
+    /** What most commits hide. */
+    public static final Content NO_NOTE = new Content(0, 0);
+
     private static final long PART_BITS = 0xFFFF_FFFFL;
     /** Enough to fill the vector lanes, and few enough to share a book among processors. */
     private static final int RUN = 64;
@@ -159,17 +162,23 @@ public record Sealer(Cluster cluster, Digest auction) {
      * The members open only through the commit.
      */
     public SealedSet sealSet(List<Value> values, RandomGenerator random) {
-        return sealSet(values, Scope.LINE, 0, false, random);
+        return sealSet(values, Scope.LINE, 0, NO_NOTE, false, random);
     }
 
     /** A set that also ends every earlier bid of the account, known or not. */
     public SealedSet sealBook(List<Value> values, boolean writeOnly, RandomGenerator random) {
-        return sealSet(values, Scope.SWEEP, 0, writeOnly, random);
+        return sealBook(values, true, NO_NOTE, writeOnly, random);
     }
 
     /** A set that changes only its members' lines, and whose tag says so before its commit has come. */
     public SealedSet sealPart(List<Value> values, boolean writeOnly, RandomGenerator random) {
-        return sealSet(values, Scope.LINE, PART_BITS, writeOnly, random);
+        return sealBook(values, false, NO_NOTE, writeOnly, random);
+    }
+
+    /** Either, with a note in its commit that the account's other machines can {@link #read}. No rule reads it. */
+    public SealedSet sealBook(
+            List<Value> values, boolean isWhole, Content note, boolean writeOnly, RandomGenerator random) {
+        return sealSet(values, isWhole ? Scope.SWEEP : Scope.LINE, isWhole ? 0 : PART_BITS, note, writeOnly, random);
     }
 
     /** Whether a set with this tag is from {@link #sealPart}. That is for the account's other machines, and no rule reads it. */
@@ -178,7 +187,7 @@ public record Sealer(Cluster cluster, Digest auction) {
     }
 
     private SealedSet sealSet(
-            List<Value> values, Scope scope, long tagBits, boolean writeOnly, RandomGenerator random) {
+            List<Value> values, Scope scope, long tagBits, Content note, boolean writeOnly, RandomGenerator random) {
         Value first =
                 values.stream().findFirst().orElseThrow(() -> new IllegalArgumentException("a set needs a member"));
         Bidder bidder = first.bidder();
@@ -209,7 +218,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                 .toList();
 
         byte[] header = commitHeader(key, first.revision().value(), tag, slots, scope);
-        Entries commit = sealCommit(header, bidder, last, writeOnly, random);
+        Entries commit = sealCommit(header, bidder, note, last, writeOnly, random);
         List<Entries> members = inRuns(
                 IntStream.range(0, values.size()).boxed().toList(),
                 random,
@@ -227,7 +236,7 @@ public record Sealer(Cluster cluster, Digest auction) {
         }
         List<Digest> slots = List.of(member.slot(auction, bidder.shard(), 0));
         byte[] header = commitHeader(member.key(0), member.revision(0), member.tag(0), slots, Scope.SWEEP);
-        return sealCommit(header, bidder, Optional.empty(), false, random);
+        return sealCommit(header, bidder, NO_NOTE, Optional.empty(), false, random);
     }
 
     private static byte[] commitHeader(VerifyingKey key, long revision, long tag, List<Digest> slots, Scope scope) {
@@ -239,9 +248,14 @@ public record Sealer(Cluster cluster, Digest auction) {
     }
 
     private Entries sealCommit(
-            byte[] commit, Bidder bidder, Optional<BidKey> last, boolean writeOnly, RandomGenerator random) {
-        Unsealed nothing = unsealed(commit, 0, bidder, new Content(0, 0), writeOnly, random);
-        var _ = chain(commit, putCiphertexts(commit, List.of(nothing), random), last);
+            byte[] commit,
+            Bidder bidder,
+            Content note,
+            Optional<BidKey> last,
+            boolean writeOnly,
+            RandomGenerator random) {
+        Unsealed hidden = unsealed(commit, 0, bidder, note, writeOnly, random);
+        var _ = chain(commit, putCiphertexts(commit, List.of(hidden), random), last);
         return sign(commit, List.of(bidder));
     }
 

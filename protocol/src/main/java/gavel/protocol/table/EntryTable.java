@@ -37,7 +37,8 @@ public final class EntryTable {
     private static final int BATCH_AND_INDEX = 2;
     private static final int SET_AND_PLACE = 3;
 
-    // Its details. A set has its members' revision, so each keeps its mark there. A tied change keeps its place among the ties.
+    // Its details. A set has its members' revision, so each keeps its mark there. A tied change keeps its place among
+    // the ties.
     private static final int REVISION = 0;
     private static final int LINE_AND_TWIN = 1;
     private static final int PREVIOUS_OF_KEY = 2;

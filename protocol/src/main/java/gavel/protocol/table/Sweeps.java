@@ -3,13 +3,11 @@ package gavel.protocol.table;
 import static gavel.protocol.table.EntryTable.NONE;
 import static gavel.protocol.table.EntryTable.NO_LOT;
 
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Scope;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**

@@ -1,15 +1,15 @@
 package gavel.protocol.tally;
 
-import org.jspecify.annotations.Nullable;
-import gavel.protocol.bid.LineRules;
-import java.util.function.IntToLongFunction;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.LineRules;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.table.IntSort;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What one shard's slots hid, and the rank that this gives a bid in a tie. Immutable. */
 final class Contents {

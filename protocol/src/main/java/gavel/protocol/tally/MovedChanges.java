@@ -4,7 +4,6 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Following;
 import gavel.protocol.bid.LineRules;
-import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.table.EntryTable;
 import gavel.protocol.table.Sweeps;
@@ -110,7 +109,8 @@ final class MovedChanges implements LineRules.Table {
             if (Arrays.stream(slots, from, to).anyMatch(overtaken::get)) {
                 judge(
                         Arrays.copyOfRange(slots, from, to),
-                        new Following(date -> books.lastUpTo(key, lot, date).orElse(Following.NO_BOOK)), lines);
+                        new Following(date -> books.lastUpTo(key, lot, date).orElse(Following.NO_BOOK)),
+                        lines);
             }
         }
         if (!before.hasCreditLimit()) {

@@ -43,7 +43,9 @@ final class OpenedRows {
         int first = run.paging.firstRow(fromLeaf);
         this.run = run;
         this.firstRow = first;
-        this.hasVerdicts = lot.isDivisible() || standings.hasCreditLimit() || contents.moved().hasChanged(run.paging.lotOf(fromLeaf));
+        this.hasVerdicts = lot.isDivisible()
+                || standings.hasCreditLimit()
+                || contents.moved().hasChanged(run.paging.lotOf(fromLeaf));
         this.slots = run.slots(first, run.paging.firstRow(toLeaf));
         this.cents = new long[slots.length];
         this.mws = new int[slots.length];

@@ -2,27 +2,21 @@ package gavel.protocol.tally;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import gavel.protocol.bid.Content;
-import gavel.protocol.bid.Scope;
-import gavel.protocol.bid.Following;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.protocol.bid.AccountLines;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Following;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Linker;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.FileFormat;
@@ -36,12 +30,18 @@ import gavel.wire.Domain;
 import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -184,7 +184,8 @@ class LineVectorsTest {
                 IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList(),
                 IntStream.iterate(0, seed -> seed + 1)
                         .mapToObj(LineVectorsTest::moves)
-                        .filter(it -> !it.entries().stream().map(Step::line).toList().equals(it.lines()))
+                        .filter(it ->
+                                !it.entries().stream().map(Step::line).toList().equals(it.lines()))
                         .limit(12)
                         .toList());
     }
@@ -198,12 +199,20 @@ class LineVectorsTest {
                 for (int line = 1; line <= 3; line++) {
                     byte[] mark = Wire.encode(seed % 2 * (1L + (line + revision) % 4) << 48);
                     steps.add(new Step(
-                            Line.numbered(line), revision, true, false, false, Optional.empty(), mark, dice.nextInt(4)));
+                            Line.numbered(line),
+                            revision,
+                            true,
+                            false,
+                            false,
+                            Optional.empty(),
+                            mark,
+                            dice.nextInt(4)));
                 }
                 if (dice.nextBoolean()) {
                     books.add(revision);
                 } else {
-                    steps.add(new Step(Line.numbered(4), revision, true, true, true, Optional.empty(), new byte[8], -1));
+                    steps.add(
+                            new Step(Line.numbered(4), revision, true, true, true, Optional.empty(), new byte[8], -1));
                 }
             } else {
                 Step bid = steps.get(dice.nextInt(steps.size()));
@@ -218,7 +227,8 @@ class LineVectorsTest {
                 .map(book -> new Precedence(book, book, false, Digest.ZERO))
                 .collect(Collectors.toCollection(TreeSet::new));
         Following rule = new Following(date -> Objects.requireNonNullElse(dates.floor(date), Following.NO_BOOK));
-        return new Moves(steps, books, steps.stream().map(Step::said).map(rule::take).toList());
+        return new Moves(
+                steps, books, steps.stream().map(Step::said).map(rule::take).toList());
     }
 
     private WholeSet set(Revision now) {

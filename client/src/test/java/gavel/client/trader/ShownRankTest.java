@@ -12,7 +12,7 @@ import gavel.protocol.tally.Status;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-class RankTest {
+class ShownRankTest {
     @Test
     void theResultCorrectsTheStampOfALaterCopysReceipt() {
         Machine machine = new PaperAuction().machine();
@@ -20,9 +20,18 @@ class RankTest {
         View view = machine.setting(Way.CONFIRMED).view();
         OwnBid bid = view.bids().getFirst();
         Rank copy = bid.rank().orElseThrow();
-        Rank first = new Rank(copy.stampNs() - 1_000_000, copy.shard(), copy.lane(), copy.batch(), copy.member(), copy.index());
+        Rank first = new Rank(
+                copy.stampNs() - 1_000_000, copy.shard(), copy.lane(), copy.batch(), copy.member(), copy.index());
         RevealedRow row = new RevealedRow(
-                "north", bid.slot(), "hydro", bid.amount(), money(500), first, Optional.empty(), Optional.empty(), Status.WON);
+                "north",
+                bid.slot(),
+                "hydro",
+                bid.amount(),
+                money(500),
+                first,
+                Optional.empty(),
+                Optional.empty(),
+                Status.WON);
 
         view.present().apply(new Fact.Revealed(bid.slot(), row, Optional.empty()));
 
