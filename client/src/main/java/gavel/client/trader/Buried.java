@@ -14,11 +14,13 @@ import java.util.Set;
 final class Buried {
     private Buried() {}
 
-    /** Their slots. In listings before 6.0.0, and across keys, an earlier word can bear on a later one, so there are none. */
+    /** Their slots. In listings before 6.0.0, across keys, and where a book has overtaken a change, an earlier word can bear on a later one, so there are none. */
     static Set<Digest> in(Words listing) {
         Set<Digest> slots = new HashSet<>();
         if (!listing.mayHaveChosenLines() && listing.hasOneKey()) {
-            listing.lines().lots().forEach(lot -> listing.on(lot).values().forEach(line -> add(line, slots)));
+            listing.lines().lots().stream()
+                    .filter(lot -> !listing.tied().hasOvertakenChange(lot))
+                    .forEach(lot -> listing.on(lot).values().forEach(line -> add(line, slots)));
         }
         return slots;
     }

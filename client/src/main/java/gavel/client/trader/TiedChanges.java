@@ -68,6 +68,10 @@ final class TiedChanges {
         return overtaken.values().stream().anyMatch(change -> change >= book);
     }
 
+    boolean hasOvertakenChange(String lot) {
+        return overtaken.containsKey(lot);
+    }
+
     /** Hands over each change that belongs on another line than it is on, with that line. */
     void follow(LineIndex index, BiConsumer<Word, Line> move) {
         if (!changedLots.isEmpty()) {

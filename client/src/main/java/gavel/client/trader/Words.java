@@ -152,6 +152,10 @@ final class Words {
         return falseLinks;
     }
 
+    TiedChanges tied() {
+        return tied;
+    }
+
     Sets sets() {
         return sets;
     }
