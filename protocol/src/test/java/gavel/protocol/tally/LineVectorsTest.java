@@ -197,7 +197,7 @@ class LineVectorsTest {
         for (long revision = 1; revision <= 6; revision++) {
             if (revision == 1 || dice.nextInt(3) == 0) {
                 for (int line = 1; line <= 3; line++) {
-                    byte[] mark = Wire.encode(seed % 2 * (1L + (line + revision) % 4) << 48);
+                    byte[] mark = Wire.encode((seed % 2 * (1L + (line + revision) % 4)) << 48);
                     steps.add(new Step(
                             Line.numbered(line),
                             revision,
