@@ -32,7 +32,6 @@ final class Backend implements AutoCloseable {
     private static final int POLL_MS = 50;
 
     static final Duration TURN = Duration.ofNanos(500_000);
-    private static final int NICENESS = 10;
 
     private final Validator validator;
     private final Executor coreThread;
@@ -58,13 +57,15 @@ final class Backend implements AutoCloseable {
         this.budget = budget;
         this.core = readsOnCore(TURN, HttpsServer.MOST_WAITING_READS);
         this.orders = queueForCore(TURN, HttpsServer.MOST_WAITING_READS);
-        this.quick = readers("api-quick-", 1, 0);
-        this.slow = readers("api-slow-", 2, NICENESS);
-        this.bulk = readers("api-bulk-", 2, NICENESS);
-        this.strangersBulk = readers("api-strangers-", 2, NICENESS);
+        this.quick = readers("api-quick-", 1, Niceness.READS);
+        this.slow = readers("api-slow-", 2, Niceness.SPARE_TIME);
+        this.bulk = readers("api-bulk-", 2, Niceness.SPARE_TIME);
+        this.strangersBulk = readers("api-strangers-", 2, Niceness.SPARE_TIME);
         this.signatures = beforeBids("api-signatures-");
-        this.loads =
-                new Loads(this, budget.pace(pool("api-loads-", 1, 0)), budget.pace(pool("api-past-", 1, NICENESS)));
+        this.loads = new Loads(
+                this,
+                budget.pace(pool("api-loads-", 1, Niceness.READS)),
+                budget.pace(pool("api-past-", 1, Niceness.SPARE_TIME)));
     }
 
     ReadBudget budget() {
@@ -114,12 +115,12 @@ final class Backend implements AutoCloseable {
 
     /** A thread of its own, for a route that keeps state there. */
     ReadingThread readingThread(String name, long mostWeight) {
-        return new ReadingThread(new FairQueue(budget.pace(pool(name, 1, 0)), 1, TURN, mostWeight));
+        return new ReadingThread(new FairQueue(budget.pace(pool(name, 1, Niceness.READS)), 1, TURN, mostWeight));
     }
 
     /** A thread of its own that yields the processor, for arithmetic that anyone can ask for. */
     FairQueue queueForOneYieldingThread(String name) {
-        return readers(name, 1, NICENESS);
+        return readers(name, 1, Niceness.SPARE_TIME);
     }
 
     /** For a short step that serves no one request. */
@@ -270,7 +271,8 @@ final class Backend implements AutoCloseable {
 
     /** A thread of its own for a step that a new client's bid waits for. */
     FairQueue beforeBids(String name) {
-        return new FairQueue(budget.paceBeforeBids(pool(name, 1, 0)), 1, TURN, HttpsServer.MOST_WAITING_READS);
+        return new FairQueue(
+                budget.paceBeforeBids(pool(name, 1, Niceness.READS)), 1, TURN, HttpsServer.MOST_WAITING_READS);
     }
 
     private Executor pool(String name, int threads, int niceness) {

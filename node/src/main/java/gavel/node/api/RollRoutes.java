@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.roll.Rolls;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.node.host.Niceness;
 import gavel.node.port.FairQueue;
 import gavel.node.port.HttpsServer;
 import gavel.protocol.api.Limits;
@@ -35,7 +36,7 @@ final class RollRoutes {
         this.backend = backend;
         this.extracts = backend.beforeBids("api-extracts-");
         this.core = backend.queueForCore(Backend.TURN, HttpsServer.MOST_WAITING_READS);
-        this.books = backend.readers("api-books-", 1, 0);
+        this.books = backend.readers("api-books-", 1, Niceness.READS);
         this.watchers = new Watchers(backend);
     }
 

@@ -4,6 +4,7 @@ import gavel.core.host.Self;
 import gavel.core.message.RollMessage;
 import gavel.core.roll.Rolls;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.node.host.Niceness;
 import gavel.node.port.Caller;
 import gavel.node.port.FairQueue;
 import gavel.protocol.api.Limits;
@@ -94,7 +95,7 @@ final class Watchers {
     Watchers(Backend backend) {
         this.backend = backend;
         this.rolls = backend.validator().rolls();
-        this.pushes = backend.readers("api-pushes-", 1, 0);
+        this.pushes = backend.readers("api-pushes-", 1, Niceness.READS);
     }
 
     /** The methods that are not private are for any thread. This one closes the room that the first extract has. */

@@ -11,8 +11,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 
-/** Lowers one thread's share of the processor. Thread.setPriority does nothing on Linux. */
+/** Who goes first on full cores. It lowers one thread's share of the processor. Thread.setPriority does nothing on Linux. */
 public final class Niceness {
+    /** For the threads that take bids and give receipts. Only those that a tick passes through come before them. */
+    public static final int BIDS = 4;
+
+    public static final int OPENING = BIDS + 3;
+
+    /** Handshakes too. At the niceness of spare time, a newcomer could not get in while the cores were full. */
+    public static final int READS = BIDS + 4;
+
+    /** Not the highest there is: a collection waits for every thread, so none may be starved for long. */
+    public static final int SPARE_TIME = BIDS + 10;
+
     private static final int PRIO_PROCESS = 0;
 
     private Niceness() {}

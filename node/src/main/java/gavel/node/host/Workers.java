@@ -106,12 +106,11 @@ public final class Workers implements AutoCloseable {
         return Objects.requireNonNull(pools.get(priority));
     }
 
-    /** Not the highest there is: a collection waits for every thread, so none may be starved for long. */
     private static int niceness(Priority priority) {
         return switch (priority) {
-            case URGENT -> 0;
-            case NORMAL -> 3;
-            case BACKGROUND -> 10;
+            case URGENT -> Niceness.BIDS;
+            case NORMAL -> Niceness.OPENING;
+            case BACKGROUND -> Niceness.SPARE_TIME;
         };
     }
 }
