@@ -464,7 +464,6 @@ public final class Validator {
                 && runs.values().stream()
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.congestion().tick();
-        self.strain().needingRelief().forEach(laggard -> self.send(laggard, new Message.Lagging()));
         retireRuns();
         heap.apportion(log.ledger().accountCount());
         self.liveness()

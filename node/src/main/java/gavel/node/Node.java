@@ -117,6 +117,7 @@ public final class Node implements AutoCloseable {
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host, chain);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.announce(() -> validator.moves().inShard(self.shard()));
+            server.turnAwayWhile(validator.self().strain()::holdsUpOthers);
             server.giveWayTo(monitor::takenBytes);
             // On one core, a packet of its own delays every receipt more than the wait for a tick delays one message.
             core.thrift().exceptWhile(() -> workers.count() > 1 && monitor.closesWithin(Thrift.ENDS_BEFORE_A_CLOSE));

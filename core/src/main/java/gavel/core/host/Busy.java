@@ -4,6 +4,8 @@ package gavel.core.host;
 public enum Busy {
     /** Its client would wait only so long, and receipts take longer now. */
     TOO_SLOW_FOR_CLIENT,
+    /** The peers wait for this process's votes, and can take the entry sooner. */
+    HOLDS_UP_PEERS,
     /** Too many entries are on their way from the port to the core's thread. */
     PORT_QUEUE,
     /** Too many entries wait for their check. */

@@ -19,10 +19,12 @@ public final class Strain {
     private final long[] namedNs;
 
     private volatile long laggedNs;
+    private volatile long heldUpNs;
 
     Strain(Cluster cluster, Liveness liveness, Host host) {
         this.host = host;
-        this.laggedNs = longAgoNs();
+        this.laggedNs = host.monotonicNs() - Duration.ofDays(1).toNanos();
+        this.heldUpNs = laggedNs;
         this.namedNs = new long[cluster.size() + 1];
         Arrays.fill(namedNs, laggedNs);
         this.cluster = cluster;
@@ -59,19 +61,27 @@ public final class Strain {
     }
 
     /**
-     * The living laggards, while receipts are slow. One cannot tell by itself, since its delay may be in its packets. Call it with each
-     * heartbeat. Without a quorum nobody lags, and spares must be heard.
+     * Takes a bit for each validator that holds up the ticks, and returns those to tell. One cannot tell by itself, since its delay may be in its
+     * packets. Only a process that takes bids tells it, since that one will get its clients.
      */
-    public List<Integer> needingRelief() {
-        if (!liveness.hasQuorum()) {
-            laggedNs = longAgoNs();
+    public List<Integer> reportHoldup(int bits) {
+        if (bits == 0 || receiptsTakeNs == 0) {
             return List.of();
         }
-        return receiptsTakeNs() <= Timer.STRAIN.ns()
-                ? List.of()
-                : liveness.living().stream()
-                        .filter(it -> (laggards >> (it - 1) & 1) == 1)
-                        .toList();
+        heldUpNs = host.monotonicNs();
+        return liveness.living().stream()
+                .filter(it -> (bits >> (it - 1) & 1) == 1)
+                .toList();
+    }
+
+    /** Whether receipts wait for a few others, so that they are as slow in every lane. For any thread. */
+    public boolean isHeldUp() {
+        return host.monotonicNs() - heldUpNs < Timer.RELIEF.ns();
+    }
+
+    /** Whether this process is one of those, and so leaves its clients to its peers. For any thread. */
+    public boolean holdsUpOthers() {
+        return hasLaggedWithin(Timer.RELIEF.duration());
     }
 
     /** It takes the word of half of the living, and of more than may lie. Each names few, so most are never told. */
@@ -79,7 +89,7 @@ public final class Strain {
         long nowNs = host.monotonicNs();
         namedNs[sender] = nowNs;
         long naming = Arrays.stream(namedNs)
-                .filter(ns -> nowNs - ns < Timer.SILENCE.ns())
+                .filter(ns -> nowNs - ns < Timer.RELIEF.ns())
                 .count();
         if (naming >= cluster.overlap() && 2 * naming >= liveness.living().size()) {
             laggedNs = nowNs;
@@ -91,12 +101,8 @@ public final class Strain {
         return host.monotonicNs() - laggedNs < time.toNanos();
     }
 
-    private long longAgoNs() {
-        return host.monotonicNs() - Duration.ofDays(1).toNanos();
-    }
-
     public boolean hasSlowReceipts() {
-        return unackedNs > Timer.STRAIN.ns();
+        return unackedNs > Timer.STRAIN.ns() || holdsUpOthers();
     }
 
     /**

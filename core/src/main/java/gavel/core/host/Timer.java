@@ -100,6 +100,8 @@ public enum Timer {
     LAST_NOTICE(ofMillis(400)),
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
+    /** A process leaves its clients to its peers for so long after they last said that it holds them up. */
+    RELIEF(ofMillis(400)),
     /** A lane whose trouble is its own leaves new entries in its queue once it has waited so long for a certificate. */
     STALL(ofMillis(600)),
 

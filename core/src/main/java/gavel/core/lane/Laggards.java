@@ -15,7 +15,7 @@ final class Laggards {
     /** What a tick counts as that has missed this process's next one, or is later still. One stall must not name a validator. */
     private static final long MISSED_NS = 2 * LATE_NS;
 
-    private static final int SILENT_TICKS = 2;
+    static final int SILENT_TICKS = 2;
 
     private static final long MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(700);
 

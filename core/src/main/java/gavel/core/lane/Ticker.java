@@ -3,6 +3,7 @@ package gavel.core.lane;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
+import gavel.core.message.Message;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -44,6 +45,7 @@ public final class Ticker {
     private final long[] numbers;
 
     private final Laggards laggards;
+    private final Holdup holdup;
     private final RunningMedian signingNs = new RunningMedian();
     private State state = State.IDLE;
 
@@ -63,6 +65,7 @@ public final class Ticker {
         this.spokeNs = self.host().monotonicNs() - 2 * Timer.LONGEST_TICK_SPACING.ns();
         this.beganNs = spokeNs;
         this.laggards = new Laggards(numbers.length, self.validator(), spokeNs);
+        this.holdup = new Holdup(numbers.length, self.cluster().quorum(), self.validator(), spokeNs);
     }
 
     /** A peer's tick has arrived. Its latest number counts and not its highest, since it may have started again. */
@@ -108,9 +111,10 @@ public final class Ticker {
     /** Looks whether the next step is due. */
     private void advance() {
         long nowNs = self.host().monotonicNs();
+        holdup.look(numbers, nowNs);
         if (state == State.IDLE && wanted) {
             // A peer that wakes only this process must not leave it waiting for a quorum that has nothing to say.
-            long restNs = spacingNs() + (nextNumber() > ownNumber() ? 0 : ms(Threshold.TICK_PATIENCE_MS));
+            long restNs = spacingNs() + (nextNumber() > ownNumber() ? 0 : patienceNs());
             if (isDue(spokeNs + restNs, nowNs) && isDue(beganNs + ms(Threshold.TICK_GATHERING_MS), nowNs)) {
                 state = State.GATHERING;
                 beganNs = nowNs;
@@ -133,11 +137,12 @@ public final class Ticker {
                                 numbers,
                                 Math.clamp(ownNumber(), quorumsNumber, number),
                                 self.host().monotonicNs()));
+                self.strain().reportHoldup(holdup.judge()).forEach(slow -> self.send(slow, new Message.Lagging()));
                 steps.tick(number);
             });
         }
         // Acks come with ticks, and so does all else that is urgent. Nothing can go on until enough have come.
-        long leftNs = spokeNs + spacingNs() + ms(Threshold.TICK_PATIENCE_MS) - nowNs;
+        long leftNs = spokeNs + spacingNs() + patienceNs() - nowNs;
         int arrivals = switch (state) {
             case IDLE -> shortOfQuorum() - (shortOfQuorum() > 2 * WAKE_AHEAD ? WAKE_AHEAD : 0);
             case GATHERING -> unheard();
@@ -177,6 +182,11 @@ public final class Ticker {
             unheard += numbers[validator - 1] < ownNumber() && self.liveness().voting(validator) ? 1 : 0;
         }
         return unheard;
+    }
+
+    /** A slow voter pays more for each tick than for its entries, so it is sent fewer and fuller ones. */
+    private long patienceNs() {
+        return ms(Threshold.TICK_PATIENCE_MS) * (self.strain().isHeldUp() ? 2 : 1);
     }
 
     private long spacingNs() {

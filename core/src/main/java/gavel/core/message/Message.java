@@ -76,7 +76,7 @@ public sealed interface Message
         }
     }
 
-    /** The sender's receipts are slow, and the receiver's ticks are among the latest that it gets. */
+    /** The sender's bidders keep waiting for the receiver's ticks, while most others' have come. */
     @Tag(172)
     record Lagging() implements Message {}
 

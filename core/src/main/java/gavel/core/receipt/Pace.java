@@ -127,8 +127,14 @@ public final class Pace {
                                 >= self.cluster().quorum());
     }
 
-    /** How long it is since this process last stood still, or was that late with its events. Ask it with a batch out. */
+    /**
+     * How long it is since this process last stood still, or was that late with its events. One that waits for others has time
+     * to spare all the same. Ask it with a batch out.
+     */
     public long keptUpNs() {
+        if (self.strain().isHeldUp()) {
+            return Long.MAX_VALUE;
+        }
         long nowNs = self.host().monotonicNs();
         return nowNs - lookedNs < Timer.PAUSE.ns() ? nowNs - resumedNs : 0;
     }

@@ -77,11 +77,13 @@ public final class Receipts {
 
         long arrivedNs;
         long askAtNs;
+        long tendAtNs;
         int asks;
 
         Wait(Held batch, long nowNs) {
             this.batch = batch;
             this.sinceNs = nowNs;
+            this.tendAtNs = nowNs;
         }
 
         List<Waiter> dismiss(Predicate<Waiter> leaves) {
@@ -334,17 +336,18 @@ public final class Receipts {
         // Peers whose clocks differ may ack different stamps and fall silent. They are asked before that looks like a
         // cut-off.
         boolean quiet = pace.isQuiet();
+        long silenceNs = (self.strain().isHeldUp() ? Timer.STALL : Timer.FIRST_GUESS).ns();
         List<LaneMessage.Height> unacked = new ArrayList<>();
         for (Wait wait : List.copyOf(waits.values())) {
             if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
                 continue;
             }
             // An owner that has stopped will neither send its batch to those that lack it, nor record its stamp.
-            boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), Timer.FIRST_GUESS.ns());
+            boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), silenceNs);
             Optional<Miss> miss = miss(wait, nowNs, orphaned ? 0 : patienceNs, cutOff);
             List<Waiter> leaving = miss.map(why -> wait.dismiss(waiter -> waiter.leavesAt(why)))
                     .orElse(List.of());
-            List<Waiter> spent = wait.dismiss(waiter -> leftNs(waiter.seat().request(), nowNs) <= 0);
+            List<Waiter> spent = nowNs - wait.tendAtNs >= 0 ? tend(wait, nowNs) : List.of();
             boolean lasts = miss.isEmpty() || !wait.waiters.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {
                 close(wait);
@@ -358,7 +361,6 @@ public final class Receipts {
                     beforeAsking.accept(wait.batch);
                 }
             }
-            wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
             leaving.forEach(waiter -> waiter.onMiss().accept(miss.orElseThrow()));
             spent.forEach(waiter -> waiter.onMiss().accept(Miss.STALLED));
         }
@@ -366,6 +368,14 @@ public final class Receipts {
             self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));
         }
         return pace.endLook(nowNs, endedNs.isEmpty(), !waits.isEmpty());
+    }
+
+    /** Returns those whose time is up. The longer a batch waits the more clients do, so the less often it goes through them. */
+    private List<Waiter> tend(Wait wait, long nowNs) {
+        wait.tendAtNs = nowNs + Math.clamp((nowNs - wait.sinceNs - Timer.STRAIN.ns()) / 4, 0, Timer.PAUSE.ns());
+        List<Waiter> spent = wait.dismiss(waiter -> leftNs(waiter.seat().request(), nowNs) <= 0);
+        wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
+        return spent;
     }
 
     private Optional<Miss> miss(Wait wait, long nowNs, long patienceNs, boolean cutOff) {
@@ -384,7 +394,10 @@ public final class Receipts {
             return Optional.of(Miss.STALLED);
         }
         // Near the close there is no time for both a wait and a batch, and only a certified batch is sure to be in.
-        boolean isLate = !isCertified(wait.batch) && closeNs - self.host().wallNs() < patienceNs;
+        // But a copy would wait for the same slow voter, and give it more to do.
+        boolean isLate = !isCertified(wait.batch)
+                && !self.strain().isHeldUp()
+                && closeNs - self.host().wallNs() < patienceNs;
         return wait.own == null && !lane.isFirm(wait.batch.id()) && (isLate || nowNs - wait.arrivedNs >= patienceNs)
                 ? Optional.of(Miss.OVERDUE)
                 : Optional.empty();

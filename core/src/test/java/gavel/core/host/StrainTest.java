@@ -18,13 +18,14 @@ class StrainTest {
     private final Strain strain = new Strain(CLUSTER, liveness, host);
 
     @Test
-    void livingLaggardsAreToldOnlyWhileReceiptsAreSlow() {
+    void thoseThatHoldUpTicksAreToldOnlyByAProcessThatTakesBids() {
         IntStream.rangeClosed(2, 14).forEach(liveness::heard);
-        strain.reportLaggards(1 << 1 | 1 << 20);
-        assertThat(strain.needingRelief()).isEmpty();
+        assertThat(strain.reportHoldup(1 << 1 | 1 << 20)).isEmpty();
+        assertThat(strain.isHeldUp()).isFalse();
 
         strain.report(0, 2 * Timer.STRAIN.ns());
-        assertThat(strain.needingRelief()).containsExactly(2);
+        assertThat(strain.reportHoldup(1 << 1 | 1 << 20)).containsExactly(2);
+        assertThat(strain.isHeldUp()).isTrue();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static gavel.node.api.Access.Audience.AUDITOR;
 import static gavel.node.api.Access.Audience.OWNER;
 
 import gavel.core.Validator;
+import gavel.node.host.Niceness;
 import gavel.node.port.FairQueue;
 import gavel.node.port.HttpIncoming;
 import gavel.node.port.Incoming;
@@ -53,7 +54,7 @@ public final class Api implements AutoCloseable {
         this.onBusy = metrics::overloaded;
         this.filter = filter;
         this.backend = new Backend(validator, core, budget);
-        this.encoders = backend.readers("api-replies-", 1, 0);
+        this.encoders = backend.readers("api-replies-", 1, Niceness.READS);
         this.laterBars = new LaterBars(backend);
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend, laterBars);
         AuctionRoutes auctions = new AuctionRoutes(backend);
@@ -70,18 +71,18 @@ public final class Api implements AutoCloseable {
         this.routes = List.of(
                 post(AUCTION + "/entries", bids::submit).openTo(ANYONE),
                 post(AUCTION + "/receipts", bids::receipts).openTo(ANYONE),
-                post(Urls.ROLL, rolls::ask).openTo(ANYONE),
+                post(Urls.ROLL, ofTheCrowd(rolls::ask)).openTo(ANYONE),
                 post(Urls.WATCH, rolls::watch).openTo(ANYONE),
                 post(Urls.UNWATCH, rolls::unwatch).openTo(ANYONE),
                 post(AUCTION + "/account-entries", ownEntries::ask).openTo(OWNER),
                 post(AUCTION + "/fates", bids::fates).openTo(OWNER),
                 get(AUCTION + "/accounts/:account/wins", request -> results.wins(request, access))
                         .openTo(OWNER),
-                get(AUCTION + "/lots", results::lots).openTo(ANYONE),
-                get(AUCTION + "/lots/:lot", results::lot).openTo(ANYONE),
+                get(AUCTION + "/lots", ofTheCrowd(results::lots)).openTo(ANYONE),
+                get(AUCTION + "/lots/:lot", ofTheCrowd(results::lot)).openTo(ANYONE),
                 get(AUCTION + "/lots/:lot/shares", results::shares).openTo(AUDITOR),
                 get(AUCTION + "/lots/:lot/bulletin", results::bulletin).openTo(ANYONE),
-                get(AUCTION + "/result", results::result).openTo(ANYONE),
+                get(AUCTION + "/result", ofTheCrowd(results::result)).openTo(ANYONE),
                 get(AUCTION + "/rows", results::rows).openTo(AUDITOR),
                 get(
                                 AUCTION + "/accounts/:account/rows",
@@ -103,9 +104,9 @@ public final class Api implements AutoCloseable {
                 get(Urls.barredKey(":key"), audit::barredKey).openTo(ANYONE),
                 get(Urls.checkpoint(":height"), audit::checkpoint).openTo(AUDITOR),
                 get(Urls.snapshotPage(":height", ":page"), audit::snapshotPage).openTo(Access.Audience.HEIR),
-                get(AUCTION + "/listing", auctions::listing).openTo(ANYONE),
-                get(AUCTION, auctions::auction).openTo(ANYONE),
-                get(Urls.AUCTIONS, auctions::auctions).openTo(ANYONE),
+                get(AUCTION + "/listing", ofTheCrowd(auctions::listing)).openTo(ANYONE),
+                get(AUCTION, ofTheCrowd(auctions::auction)).openTo(ANYONE),
+                get(Urls.AUCTIONS, ofTheCrowd(auctions::auctions)).openTo(ANYONE),
                 get(Urls.CONNECTION, connection::challenge).openTo(ANYONE),
                 post(Urls.CONNECTION, connection::prove).openTo(ANYONE),
                 get(Urls.STATUS, auctions::status).openTo(ANYONE),
@@ -175,6 +176,16 @@ public final class Api implements AutoCloseable {
                 access.admit(route.audience(), request, () -> route.handler().accept(request));
             });
         }
+    }
+
+    /** For a read that every trader makes, and any validator can answer. */
+    private Consumer<Request> ofTheCrowd(Consumer<Request> handler) {
+        return request -> {
+            if (backend.validator().self().strain().holdsUpOthers()) {
+                throw Problem.busy(Overload.HOLDS_UP_PEERS, "its peers are waiting for its votes");
+            }
+            handler.accept(request);
+        };
     }
 
     private static byte[] description() {

@@ -1,6 +1,7 @@
 package gavel.node.api;
 
 import gavel.core.host.Busy;
+import gavel.core.host.Strain;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
 import gavel.core.receipt.ClientRequest;
@@ -70,17 +71,22 @@ final class BidRoutes {
                     ? answers -> backend.validator().proveLate(auction, entries, answers, reply)
                     : reply;
             long expectedMs = expectedMs();
+            Strain strain = backend.validator().self().strain();
             Runnable take =
                     () -> backend.validator().submit(auction, entries, sender(request, arrivedNs, keep), proving);
             if (standbyFor.isPresent()) {
-                if (expectedMs > Timer.STRAIN.ms()
+                if (strain.holdsUpOthers()
+                        || expectedMs > Timer.STRAIN.ms()
                         || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {
                     request.incoming().replyLazily();
                 }
                 return;
             }
             metrics.received(entries.count());
-            if (withinMs.isPresent() && expectedMs > withinMs.get()) {
+            if (strain.holdsUpOthers()) {
+                metrics.busy(Busy.HOLDS_UP_PEERS, entries.count());
+                reply.accept(busy(entries.count()));
+            } else if (withinMs.isPresent() && expectedMs > withinMs.get() && !strain.isHeldUp()) {
                 metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
                 reply.accept(busy(entries.count()));
             } else if (entryQueue.offer(request.caller(), entries.count(), take)) {

@@ -28,10 +28,13 @@ public final class CoresForReads implements DoubleUnaryOperator {
         NONE,
         BIDDING,
 
-        /** Receipts are slow, or bids are being opened. */
+        /** Receipts are slow, or bids are being opened beside another auction's bidding. */
         PRESSING,
 
-        /** This process holds up everyone's receipts. New clients then find the others quicker, and go there. */
+        /** Bids are being opened, and no new client has any to make. */
+        OPENING,
+
+        /** Its peers wait for this process. Cores that seem idle do not count, since a process that is stopped leaves them so. */
         LAGGING
     }
 
@@ -52,7 +55,7 @@ public final class CoresForReads implements DoubleUnaryOperator {
 
     /** What is there for a new command's handshake and roll, without which it cannot bid. A standard day's peak needs half. */
     public double leastBeforeBids() {
-        return latest == Work.LAGGING ? 0 : 2 * FLOOR * cores;
+        return latest == Work.LAGGING || latest == Work.OPENING ? 0 : 2 * FLOOR * cores;
     }
 
     @Override
@@ -86,7 +89,8 @@ public final class CoresForReads implements DoubleUnaryOperator {
             case NONE -> Double.POSITIVE_INFINITY;
             case BIDDING -> Math.max(Math.max(idleOnly, 2 * FLOOR * cores), (free + background) / 2);
             case PRESSING -> idleOnly;
-            case LAGGING -> Math.max(CORES_OF_A_LAGGARD, free - IDLE * cores);
+            case OPENING -> Math.max(FLOOR * cores / 2, free - IDLE * cores);
+            case LAGGING -> CORES_OF_A_LAGGARD;
         };
     }
 }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -42,11 +43,8 @@ final class ConnectionAcceptor implements AutoCloseable {
     private static final Duration TURN = Duration.ofNanos(500_000);
     private static final int MOST_REPLIES_PER_WRITE = 64;
 
-    /** The same as the opening after a close. With 10, a newcomer could not get in while the cores were full. */
-    private static final int NICENESS = 3;
-
     /**
-     * It also counts the wait for this thread, which on busy cores has an eighth of one at most. Handshakes that begin together
+     * It also counts the wait for this thread, which on busy cores has little of one. Handshakes that begin together
      * take their steps together, so a limit that a crowd outlasts fails nearly all of them, after their work is done.
      */
     private static final Duration LONGEST_HANDSHAKE = Duration.ofMinutes(2);
@@ -75,6 +73,8 @@ final class ConnectionAcceptor implements AutoCloseable {
 
     /** Vert.x cannot move a connection that becomes known, so strangers take turns on its threads too. */
     private final Map<EventLoop, StrangerGate.Turns> httpTurns = new ConcurrentHashMap<>();
+
+    private volatile BooleanSupplier turnsAway = () -> false;
 
     /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
     ConnectionAcceptor(
@@ -114,11 +114,15 @@ final class ConnectionAcceptor implements AutoCloseable {
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
         var turns = strangersTurns(loop);
-        loop.execute(() -> Niceness.raise(NICENESS));
+        loop.execute(() -> Niceness.raise(Niceness.READS));
         return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext listener, Object accepted) {
                 Channel channel = (Channel) accepted;
+                if (turnsAway.getAsBoolean() && turns.hellos().behindNs() > 0) {
+                    channel.unsafe().closeForcibly();
+                    return;
+                }
                 channel.config().setOptions(http.childOptions());
                 channel.config().setRecvByteBufAllocator(READS);
                 Caller caller = new Caller(channel, loop, table, httpTable);
@@ -135,6 +139,10 @@ final class ConnectionAcceptor implements AutoCloseable {
                 enter(caller);
             }
         };
+    }
+
+    void turnAwayWhile(BooleanSupplier condition) {
+        turnsAway = condition;
     }
 
     void resize(HttpsServer.Bounds bounds) {

@@ -3,6 +3,7 @@ package gavel.node.port;
 import com.sun.management.UnixOperatingSystemMXBean;
 import gavel.client.net.DatagramPort;
 import gavel.client.net.Frames;
+import gavel.node.host.Niceness;
 import gavel.node.net.Site;
 import gavel.node.net.SocketErrors;
 import gavel.protocol.Move;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -127,7 +129,7 @@ public final class HttpsServer implements AutoCloseable {
         this.knownLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());
         // A thread inherits the niceness of the one that starts it.
-        knownLoops.forEach(loop -> loop.execute(() -> {}));
+        knownLoops.forEach(loop -> loop.execute(() -> Niceness.raise(Niceness.BIDS)));
         this.vertx = Vertx.builder()
                 .withTransport(transport)
                 .with(new VertxOptions()
@@ -143,6 +145,7 @@ public final class HttpsServer implements AutoCloseable {
         framedRoutes = framed;
         HttpServerOptions options = options();
         Supplier<Deployable> server = () -> context -> {
+            Niceness.raise(Niceness.BIDS);
             Router router = Router.router(vertx);
             routes.accept(router);
             ServerLoop loop = new ServerLoop(context, router, acceptor, unfinished, heldBytes);
@@ -190,6 +193,11 @@ public final class HttpsServer implements AutoCloseable {
     /** Before {@link #listen}: clients are told of these, and again when they change. */
     public void announce(Supplier<List<Move>> inThisShard) {
         moves = inThisShard;
+    }
+
+    /** A new connection that would have to wait for its handshake is then closed at once, so that its client tries another validator. The condition is for any thread. */
+    public void turnAwayWhile(BooleanSupplier condition) {
+        acceptor.turnAwayWhile(condition);
     }
 
     /** Handshakes and strangers draw on it, and so should every route that reads. */

@@ -24,11 +24,6 @@ import org.slf4j.Logger;
 
 /** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
 public final class Monitor implements Warming {
-    /** How long a process sheds its reads once peers have said that it lags. In an opening no ticks could show that any more. */
-    private static final Duration LAG = Duration.ofSeconds(2);
-
-    private static final Duration LAG_BEFORE_AN_OPENING = Duration.ofSeconds(30);
-
     /** From so long before a close, chores leave the machine to the auction. */
     public static final Duration NEAR_A_CLOSE = Duration.ofMinutes(5);
 
@@ -93,8 +88,11 @@ public final class Monitor implements Warming {
         boolean opens = closesWithin(Duration.ZERO)
                 && validator.self().closeTimes().latest().stream()
                         .anyMatch(times -> !times.steps().containsKey(CloseTimes.Step.RESULT));
-        if (validator.self().strain().hasLaggedWithin(opens ? LAG_BEFORE_AN_OPENING : LAG)) {
+        // In an opening no ticks could show a lag any more.
+        if (validator.self().strain().hasLaggedWithin((opens ? Timer.LAG_AT_A_CLOSE : Timer.RELIEF).duration())) {
             return CoresForReads.Work.LAGGING;
+        } else if (opens && validator.receiptsTakeNs() == 0) {
+            return CoresForReads.Work.OPENING;
         } else if (opens || validator.receiptsTakeNs() > Timer.STRAIN.ns()) {
             return CoresForReads.Work.PRESSING;
         }

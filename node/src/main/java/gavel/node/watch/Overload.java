@@ -10,6 +10,8 @@ public enum Overload {
     LOOKUP_QUEUE,
     /** Too many requests wait for the thread that this one needs. */
     THREAD_QUEUE,
+    /** The peers wait for this process's votes, and can answer sooner. */
+    HOLDS_UP_PEERS,
     /** One account has used its share of a thread. */
     TIME_SHARE,
     /** Too many readers wait for a result. */

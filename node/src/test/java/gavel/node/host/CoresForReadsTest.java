@@ -15,9 +15,15 @@ class CoresForReadsTest {
     }
 
     @Test
-    void aLaggardHasNextToNothingButItsIdleCores() {
+    void aLaggardHasNextToNothingEvenIfItsCoresSeemIdle() {
         assertThat(CoresForReads.of(CoresForReads.Work.LAGGING, 4, 0.5, 0)).isEqualTo(1.0 / 32);
-        assertThat(CoresForReads.of(CoresForReads.Work.LAGGING, 4, 3.5, 0)).isEqualTo(2.5);
+        assertThat(CoresForReads.of(CoresForReads.Work.LAGGING, 4, 3.5, 0)).isEqualTo(1.0 / 32);
+    }
+
+    @Test
+    void anOpeningLeavesThemLittleButIdleCores() {
+        assertThat(CoresForReads.of(CoresForReads.Work.OPENING, 4, 0.5, 0)).isEqualTo(0.125);
+        assertThat(CoresForReads.of(CoresForReads.Work.OPENING, 4, 3.5, 0)).isEqualTo(2.5);
     }
 
     @Test
