@@ -61,7 +61,7 @@ final class Backend implements AutoCloseable {
         this.slow = readers("api-slow-", 2, Niceness.SPARE_TIME);
         this.bulk = readers("api-bulk-", 2, Niceness.SPARE_TIME);
         this.strangersBulk = readers("api-strangers-", 2, Niceness.SPARE_TIME);
-        this.signatures = beforeBids("api-signatures-");
+        this.signatures = beforeBids("api-signatures-", Niceness.READS);
         this.loads = new Loads(
                 this,
                 budget.pace(pool("api-loads-", 1, Niceness.READS)),
@@ -270,9 +270,8 @@ final class Backend implements AutoCloseable {
     }
 
     /** A thread of its own for a step that a new client's bid waits for. */
-    FairQueue beforeBids(String name) {
-        return new FairQueue(
-                budget.paceBeforeBids(pool(name, 1, Niceness.READS)), 1, TURN, HttpsServer.MOST_WAITING_READS);
+    FairQueue beforeBids(String name, int niceness) {
+        return new FairQueue(budget.paceBeforeBids(pool(name, 1, niceness)), 1, TURN, HttpsServer.MOST_WAITING_READS);
     }
 
     private Executor pool(String name, int threads, int niceness) {

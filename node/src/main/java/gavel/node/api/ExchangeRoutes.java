@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.host.Self;
 import gavel.core.log.Verified;
+import gavel.node.host.Niceness;
 import gavel.node.port.FairQueue;
 import gavel.protocol.Listing;
 import gavel.protocol.Names;
@@ -32,7 +33,7 @@ final class ExchangeRoutes {
     ExchangeRoutes(Backend backend, AuctionRoutes auctions) {
         this.auctions = auctions;
         this.backend = backend;
-        this.checking = backend.beforeBids("api-urgent-");
+        this.checking = backend.beforeBids("api-urgent-", Niceness.BIDS);
     }
 
     /** A process that still recovers takes one too, since it may be the one that brings the quorum back. */

@@ -34,7 +34,7 @@ final class RollRoutes {
 
     RollRoutes(Backend backend) {
         this.backend = backend;
-        this.extracts = backend.beforeBids("api-extracts-");
+        this.extracts = backend.beforeBids("api-extracts-", Niceness.READS);
         this.core = backend.queueForCore(Backend.TURN, HttpsServer.MOST_WAITING_READS);
         this.books = backend.readers("api-books-", 1, Niceness.READS);
         this.watchers = new Watchers(backend);

@@ -114,7 +114,8 @@ final class ConnectionAcceptor implements AutoCloseable {
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
         var turns = strangersTurns(loop);
-        loop.execute(() -> Niceness.raise(Niceness.READS));
+        // This starts the thread, which inherits the niceness of an HTTP loop.
+        loop.execute(() -> Niceness.raise(Niceness.READS - Niceness.BIDS));
         return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext listener, Object accepted) {
