@@ -42,7 +42,7 @@ The simulator closes 21 bids at 21 validators, with events and jobs made slower 
 | 2 ms | 73,757 in 23.3 s | 32,471 in 17.1 s |
 | 4 ms | 249,266 in 120 s | 59,512 in 55 s |
 
-REAL
+
 
 ## What stands in the way
 

@@ -24,6 +24,7 @@ public final class Liveness {
     private final int[] headsPerSecond;
     private int quorumHeadsPerSecond;
     private long beats;
+    private long renewedLinks;
     private int beatsToLeaveOut;
     private int firstAsked;
 
@@ -84,9 +85,14 @@ public final class Liveness {
         }
     }
 
-    /** Makes sure that the next heartbeat is not left out, even at rest. */
+    /** For a peer's link that is new or has dropped messages: the next heartbeat is not left out, even at rest. */
     public void sendNextBeat() {
         beatsToLeaveOut = 0;
+        renewedLinks++;
+    }
+
+    long renewedLinks() {
+        return renewedLinks;
     }
 
     public boolean alive(int validator) {

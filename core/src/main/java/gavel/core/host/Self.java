@@ -33,7 +33,7 @@ public final class Self {
     private final SignatureAllowance signatures = new SignatureAllowance();
     private final HeapSpace heapSpace;
     private Boots boots;
-    private long likelyLosses;
+    private long bootsLearnt;
     private boolean active;
     private boolean retired;
     private boolean needsFormer;
@@ -126,13 +126,7 @@ public final class Self {
 
     /** Grows whenever a peer may have lost what was sent to it. */
     long likelyLosses() {
-        return likelyLosses;
-    }
-
-    /** A peer's link has a new connection, or has dropped messages. */
-    public void onLinkRenewed() {
-        likelyLosses++;
-        liveness.sendNextBeat();
+        return bootsLearnt + liveness.renewedLinks();
     }
 
     /** Whether this boot has opened the lane. Until recovery has its number, the latest that is known is an earlier boot's. */
@@ -142,7 +136,7 @@ public final class Self {
 
     /** For recovery alone. */
     public void learnBoot(int validator, int number) {
-        likelyLosses++;
+        bootsLearnt++;
         boots = boots.with(validator, retired && validator == validator() ? 0 : number);
     }
 

@@ -165,7 +165,7 @@ public enum Timer {
 
     /** So long before the close, a round sets an alarm for its very moment. */
     CLOSE_ALARM(ofMillis(250)),
-    /** Between repeats of a report, until the cut is in the log. */
+    /** Between repeats of a report, at first, until there is an attested cut. */
     REPORT_AGAIN(ofMillis(400)),
     /**
      * Between answers after the seal. Without it, a stream of questions could use up this process's allowance at every
@@ -222,7 +222,7 @@ public enum Timer {
     LONGEST_TURN_PAUSE(ofSeconds(12)),
     /** A turn at computing keys. It is short, since that takes no round trip. */
     KEYS_TURN(ofMillis(100)),
-    /** An opener's longest wait before it asks again. */
+    /** The longest that a {@link Backoff} or an opener waits before it sends again. */
     LONGEST_RETRY(ofSeconds(2)),
     /** A queue of share work this short keeps the workers fed, and is no backlog. */
     SHORT_QUEUE(ofMillis(150)),

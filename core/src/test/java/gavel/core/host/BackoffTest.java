@@ -34,7 +34,7 @@ class BackoffTest {
     @Test
     void aNewLinkBringsBackTheFirstWait() {
         var _ = sendsWithinMs(2_200);
-        self.onLinkRenewed();
+        self.liveness().sendNextBeat();
         assertThat(sendsWithinMs(1_000)).containsExactly(200, 800);
     }
 
