@@ -230,7 +230,7 @@ public final class Delivery {
         } else if (isHeldPastTheClose()) {
             awaitTheCut();
         } else if (!lookout.noticed
-                && waves <= 2
+                && (waves == 1 || deadline.untilCloseNs() <= 0)
                 && (routes.isBusy() || routes.budget.isTight())
                 && (routes.isSlow() || deadline.untilCloseNs() <= 0 || deadline.untilCloseNs() > 4 * routes.noticeNs())
                 && send(
