@@ -251,7 +251,12 @@ public final class Admission {
         long nowNs = self.host().monotonicNs();
         LaneWindow window = proposer.window();
         boolean isHalted = window.isFull(pace.keptUpNs()) || proposer.capacity() == 0;
-        int capacity = !isHalted && (queue.hasAFullBatch() || window.takesASmallBatch()) ? proposer.capacity() : 0;
+        int capacity = !isHalted
+                        && (queue.hasAFullBatch()
+                                || window.takesASmallBatch(
+                                        auction.get().listing().closeNs()))
+                ? proposer.capacity()
+                : 0;
         while (members.size() < capacity) {
             Optional<Arrival> next = queue.poll();
             if (next.isEmpty()) {

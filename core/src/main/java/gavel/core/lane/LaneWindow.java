@@ -63,10 +63,13 @@ public final class LaneWindow {
                 .anyMatch(tip -> tip.stampNs() > laterNs);
     }
 
-    /** Whether a batch that is not full is worth one of the places that are left. */
-    public boolean takesASmallBatch() {
-        return outSinceNs.size() <= host.threshold(Threshold.BATCHES_IN_FLIGHT) / 2
-                || host.monotonicNs() - outSinceNs.getLast() >= waitedNs() / BATCHES_IN_A_SLOW_ROUND;
+    /** Whether a batch that is not full is worth one of the places that are left. They need last only until the close. */
+    public boolean takesASmallBatch(long closeNs) {
+        int places = host.threshold(Threshold.BATCHES_IN_FLIGHT);
+        long evenGapNs = (closeNs - host.wallNs()) / Math.max(1, places - outSinceNs.size());
+        return outSinceNs.size() <= places / 2
+                || host.monotonicNs() - outSinceNs.getLast()
+                        >= Math.min(waitedNs() / BATCHES_IN_A_SLOW_ROUND, evenGapNs);
     }
 
     void onProposed() {
