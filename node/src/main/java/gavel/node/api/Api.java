@@ -105,8 +105,8 @@ public final class Api implements AutoCloseable {
                 get(Urls.checkpoint(":height"), audit::checkpoint).openTo(AUDITOR),
                 get(Urls.snapshotPage(":height", ":page"), audit::snapshotPage).openTo(Access.Audience.HEIR),
                 get(AUCTION + "/listing", ofTheCrowd(auctions::listing)).openTo(ANYONE),
-                get(AUCTION, ofTheCrowd(auctions::auction)).openTo(ANYONE),
-                get(Urls.AUCTIONS, ofTheCrowd(auctions::auctions)).openTo(ANYONE),
+                get(AUCTION, auctions::auction).openTo(ANYONE),
+                get(Urls.AUCTIONS, auctions::auctions).openTo(ANYONE),
                 get(Urls.CONNECTION, connection::challenge).openTo(ANYONE),
                 post(Urls.CONNECTION, connection::prove).openTo(ANYONE),
                 get(Urls.STATUS, auctions::status).openTo(ANYONE),
@@ -178,7 +178,7 @@ public final class Api implements AutoCloseable {
         }
     }
 
-    /** For a read that every trader makes, and any validator can answer. */
+    /** For a read that many traders make, and for which any one validator will do. None that may need a quorum's answers is such. */
     private Consumer<Request> ofTheCrowd(Consumer<Request> handler) {
         return request -> {
             if (backend.validator().self().strain().holdsUpOthers()) {
