@@ -5,6 +5,7 @@ import static gavel.sim.world.Agenda.SECOND;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
+import gavel.core.host.Strain;
 import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.core.receipt.ClientRequest;
@@ -468,7 +469,7 @@ final class Rush implements SimulatedClient.Front {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.CLOSED)));
         } else if (withoutRoom.contains(door)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.NO_ROOM)));
-        } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
+        } else if (full.contains(door) || turnsAway(validator.self().strain(), withinNs)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
         } else {
             taken.add(agenda.nowNs());
@@ -483,6 +484,12 @@ final class Rush implements SimulatedClient.Front {
                     new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}, 0, sender.keep()),
                     reply);
         }
+    }
+
+    /** As the real port does. */
+    private boolean turnsAway(Strain strain, long withinNs) {
+        return strain.holdsUpOthers()
+                || (saysItIsSlow && withinNs > 0 && strain.receiptsTakeNs() > withinNs && !strain.isHeldUp());
     }
 
     @Override

@@ -8,6 +8,7 @@ import gavel.node.net.Site;
 import gavel.protocol.file.PinnedTrust;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,6 +56,35 @@ class HandshakeStormTest {
             for (Socket socket : storm) {
                 socket.close();
             }
+        }
+    }
+
+    @Test
+    void aServerThatTurnsClientsAwayClosesOnlyConnectionsThatWouldWait(@TempDir Path folder) throws Exception {
+        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+        int port = site.endpoint(site.self()).apiPort();
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
+        byte[] hello = hello(tls);
+        try (HttpsServer server = new HttpsServer(site)) {
+            server.turnAwayWhile(() -> true);
+            server.listen(_ -> {}, _ -> {});
+            shakeHands(tls, site.listenHost(), port);
+
+            server.budget().follow(_ -> 1e-6, () -> 0);
+            LocalRoster.await("a connection is closed", () -> isClosedUnanswered(site.listenHost(), port, hello));
+        }
+    }
+
+    private static boolean isClosedUnanswered(String host, int port, byte[] hello) {
+        try (Socket socket = new Socket(host, port)) {
+            socket.setSoTimeout(50);
+            socket.getOutputStream().write(hello);
+            return socket.getInputStream().read() < 0;
+        } catch (SocketTimeoutException _) {
+            return false;
+        } catch (IOException _) {
+            return true;
         }
     }
 
