@@ -310,9 +310,12 @@ public final class Watch implements AutoCloseable {
             if ((isOld && !links.routes().isSlow()) || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
-                List.copyOf(results.keySet()).stream()
-                        .filter(id -> !isUnended(id))
-                        .forEach(id -> results.remove(id).cancel(false));
+                results.forEach((id, wait) -> {
+                    if (!isUnended(id)) {
+                        wait.cancel(false);
+                    }
+                });
+                results.keySet().removeIf(id -> !isUnended(id));
                 if (prompt) {
                     var _ = closing(Hush.ALL).map(auction -> result(auction, this));
                 }
