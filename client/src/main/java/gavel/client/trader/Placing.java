@@ -139,7 +139,11 @@ final class Placing {
     private void repeat(Row row) {
         LineView line = view.line(row.id());
         Word top = line.top().orElseThrow();
-        planner.resend(top);
+        if (top.isProven()) {
+            planner.say(line, top.amount, top.deposit, top.name(), row.wish().reference());
+        } else {
+            planner.resend(top);
+        }
         steps.put(
                 row.index(),
                 Step.on(line, Action.REPEAT, line.shown(), row.wish().reference(), top.amount, top.deposit, List.of()));
