@@ -139,11 +139,7 @@ final class Placing {
     private void repeat(Row row) {
         LineView line = view.line(row.id());
         Word top = line.top().orElseThrow();
-        if (top.isProven()) {
-            planner.say(line, top.amount, top.deposit, top.name(), row.wish().reference());
-        } else {
-            planner.resend(top);
-        }
+        planner.resend(top);
         steps.put(
                 row.index(),
                 Step.on(line, Action.REPEAT, line.shown(), row.wish().reference(), top.amount, top.deposit, List.of()));
