@@ -127,7 +127,7 @@ final class Carrying {
         Word top = line.top().orElseThrow();
         boolean isSaidAnew = view.counts(top) && !isOlderCopy(line, top, last);
         Optional<Word> bid = line.givenBids().findFirst();
-        if (!isSaidAnew && !last.isProven() && (last.isOwn() || last.listing.mayHaveClosed())) {
+        if (!isSaidAnew && !last.isProven() && last.listing.mayHaveClosed()) {
             if (isExcepted) {
                 bid.ifPresent(it -> planner.add(
                         step(line, Action.CARRY, it, it.deposit, List.of()).leftOut(Optional.empty())));
