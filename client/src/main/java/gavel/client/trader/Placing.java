@@ -1,9 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Scope;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
-import gavel.protocol.Money;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.client.trader.Rows.Naming;
@@ -124,12 +120,6 @@ final class Placing {
             planner.say(line, ask, deposit, row.mark(), wish.reference());
             if (row.naming() != Naming.LINE && !allowsFurther()) {
                 planner.watch(lot);
-                if (others.isEmpty() && fresh.size() == 1 && view.on(lot).isEmpty()) {
-                    LineView free = view.line(new LineId(lot, Line.numbered(Long.MAX_VALUE >> 8)));
-                    Revision date = planner.revisionAbove(lot, List.of(line));
-                    planner.seal(
-                            planner.draft(free, date, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Scope.SWEEP));
-                }
             }
             steps.put(
                     row.index(),
