@@ -21,6 +21,17 @@ class UnorderedTest {
     }
 
     @Test
+    void aResentFileDoesNotUndoAWithdrawalThatIsOnItsWay() {
+        check("""
+                main> place north 30
+                other held> withdraw north
+                main> place north 30
+                other> resend
+                stands nothing
+                """);
+    }
+
+    @Test
     void aStepStaysWithdrawnThoughALateBookNumbersItsLine() {
         check("""
                 main> place DE 30x70 a
