@@ -1,13 +1,14 @@
 package gavel.client.trader;
 
 import gavel.wire.Digest;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the single entries that are only history. A line keeps its words down to the first with a receipt that differs from what
+ * Finds the entries that are only history: the border's books that later ones have swept from all their lots, and single entries. A line keeps its words down to the first with a receipt that differs from what
  * stands: they give its rank in a tie, and the bid that a withdrawal ended. It also keeps one bid for each reference that it has had,
  * so that a name finds what it did, its last tied change, so that a book beneath that is noticed, and whatever lacks a receipt.
  */
@@ -18,9 +19,21 @@ final class Buried {
     static Set<Digest> in(Words listing) {
         Set<Digest> slots = new HashSet<>();
         if (!listing.mayHaveChosenLines() && listing.hasOneKey()) {
+            Map<String, Long> swept = new HashMap<>();
             listing.lines().lots().stream()
                     .filter(lot -> !listing.tied().hasOvertakenChange(lot))
-                    .forEach(lot -> listing.on(lot).values().forEach(line -> add(line, slots)));
+                    .forEach(lot -> {
+                        listing.on(lot).values().forEach(line -> add(line, slots));
+                        listing.lines()
+                                .sweeps(lot)
+                                .filter(sweep -> sweep.isInAPart() && sweep.isProven())
+                                .forEach(sweep -> swept.merge(lot, sweep.precedence.revision(), Math::max));
+                    });
+            listing.sets()
+                    .borderBooks()
+                    .filter(rows -> rows.stream()
+                            .allMatch(row -> row.precedence.revision() < swept.getOrDefault(row.id.lot(), 0L)))
+                    .forEach(rows -> rows.forEach(row -> slots.add(row.slot)));
         }
         return slots;
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Lets the books that a later one has swept, and {@link Buried} entries, leave memory, and spares the next process their reading. Thread-safe. */
 final class History {
@@ -97,20 +98,26 @@ final class History {
     private boolean cutShort(View view) {
         Optional<Word> book = lastBook(view);
         triedRevision = book.map(commit -> commit.precedence.revision()).orElse(BELOW_ANY_BOOK);
-        List<Word> members =
-                book.map(commit -> view.present().sets().membersOf(commit.slot)).orElse(List.of());
+        Sets sets = view.present().sets();
+        buried = isLong() ? Buried.in(view.present()) : Set.of();
+        List<Word> members = Stream.concat(book.map(commit -> sets.membersOf(commit.slot)).stream(), sets.borderBooks())
+                .flatMap(List::stream)
+                .filter(member -> member.precedence.revision() >= triedRevision && !buried.contains(member.slot))
+                .filter(member -> !(member.isInAPart() && view.isVoid(member)))
+                .toList();
         List<Fact.Tie> ties = new ArrayList<>();
         for (Word member : members) {
             LineView line = view.line(member.id);
             hasVoidRows = !line.all().contains(member);
             if (hasVoidRows) {
+                buried = Set.of();
                 return false;
             }
             line.tieRank(member)
-                    .filter(rank -> !rank.equals(member.rank().orElseThrow()))
+                    .filter(rank ->
+                            member.isInAPart() || !rank.equals(member.rank().orElseThrow()))
                     .ifPresent(rank -> ties.add(new Fact.Tie(member.slot, rank)));
         }
-        buried = isLong() ? Buried.in(view.present()) : Set.of();
         isCutShort = auction.store.cutShortAt(triedRevision, ties, buried);
         return isCutShort;
     }

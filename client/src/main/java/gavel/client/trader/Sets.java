@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -71,6 +72,13 @@ final class Sets {
         return membersByCommit.getOrDefault(commit, List.of());
     }
 
+    /** The members of each book for some borders that is whole, and has its receipt. */
+    Stream<List<Word>> borderBooks() {
+        return membersByCommit.values().stream()
+                .filter(members ->
+                        members.getFirst().isInAPart() && members.getFirst().isProven());
+    }
+
     /** Takes a new member or commit, and returns the members that are no longer staged. */
     List<Word> add(Word word) {
         Name name = new Name(word);
@@ -111,12 +119,13 @@ final class Sets {
         return released;
     }
 
-    /** Keeps only the commits of the sets below this revision. */
-    void forgetBelow(long revision) {
+    /** Keeps only the commits of the sets below this revision, and of those whose members are buried. */
+    void forget(long revision, Set<Digest> buried) {
         waiting.keySet().removeIf(name -> name.revision() < revision);
         staged.values().removeIf(member -> member.precedence.revision() < revision);
         for (Word commit : commits.values()) {
-            if (commit.precedence.revision() < revision) {
+            if (commit.precedence.revision() < revision
+                    || membersOf(commit.slot).stream().anyMatch(member -> buried.contains(member.slot))) {
                 unfulfilled.put(new Name(commit), commit);
                 membersByCommit.remove(commit.slot);
                 parts.remove(commit.slot);

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.wire.Digest;
 import java.io.UncheckedIOException;
@@ -30,7 +31,7 @@ final class Shortcut {
     private final Journal cache;
     private List<Fact> recent = new ArrayList<>();
 
-    // How many of those are entries outside sets, and how many were left after the last try to write.
+    // How many of those are entries outside whole books, and how many were left after the last try to write.
     private int singles;
     private int singlesKept;
 
@@ -62,7 +63,11 @@ final class Shortcut {
     void note(Fact fact) {
         if (!(fact instanceof Fact.Past)) {
             recent.add(fact);
-            singles += entry(fact).filter(entry -> !entry.isMember(0)).isPresent() ? 1 : 0;
+            singles += entry(fact)
+                            .filter(entry -> !entry.isMember(0) || Sealer.isOfAPart(entry.tag(0)))
+                            .isPresent()
+                    ? 1
+                    : 0;
         }
     }
 
@@ -99,9 +104,8 @@ final class Shortcut {
             Function<Entries, Digest> slotOf,
             SlotPrefixes slots,
             List<Fact.Tie> ties) {
-        Predicate<Entries> isPast = entry -> entry.isMember(0)
-                ? entry.revision(0) < revision
-                : !buried.isEmpty() && buried.contains(slotOf.apply(entry));
+        Predicate<Entries> isPast = entry -> (entry.isMember(0) && entry.revision(0) < revision)
+                || (!buried.isEmpty() && buried.contains(slotOf.apply(entry)));
         LongStream.Builder hashes = LongStream.builder();
         List<Fact> kept = new ArrayList<>();
         for (Fact fact : recent) {

@@ -77,6 +77,10 @@ final class Words {
     private long horizon;
 
     private final Map<Digest, Rank> ties = new HashMap<>();
+
+    /** The same as the horizon, for each lot whose border's book has ties. */
+    private final Map<String, Long> horizonsOfLots = new HashMap<>();
+
     private boolean lacksPast;
 
     private boolean looksBelowBooks;
@@ -233,9 +237,9 @@ final class Words {
         }
         var _ = slots();
         Predicate<Word> isSwept =
-                word -> word.isInSet() ? word.precedence.revision() < horizon : buried.contains(word.slot);
+                word -> (word.isInSet() && word.precedence.revision() < horizon) || buried.contains(word.slot);
         Stream.of(bySlot.values(), unproven).forEach(words -> words.removeIf(isSwept));
-        sets.forgetBelow(horizon);
+        sets.forget(horizon, buried);
         LineIndex all = lines;
         lines = newIndex();
         lines.setHasMarks(all.hasMarks());
@@ -264,17 +268,21 @@ final class Words {
     void keepTies(long revision, List<Fact.Tie> ofMembers) {
         horizon = revision;
         ties.clear();
-        ofMembers.forEach(tie -> ties.put(tie.slot(), tie.rank()));
+        horizonsOfLots.clear();
+        for (Fact.Tie tie : ofMembers) {
+            ties.put(tie.slot(), tie.rank());
+            in(tie.slot()).ifPresent(row -> horizonsOfLots.merge(row.id.lot(), row.precedence.revision(), Math::max));
+        }
     }
 
-    /** Present if the word is a member of the book at the horizon, or of the first that was read, and so stands for all below it. */
+    /** Present if the word is a member of a book at a horizon, or of the first that was read, and so stands for all below it. */
     Optional<Rank> tieRank(Word word) {
         if (word.isInSet() && word.precedence.revision() == skipping.below()) {
             return word.rank();
         }
-        return word.isInSet() && word.precedence.revision() == horizon
-                ? Optional.ofNullable(ties.get(word.slot)).or(word::rank)
-                : Optional.empty();
+        return Optional.ofNullable(ties.get(word.slot))
+                .filter(_ -> horizon > 0)
+                .or(() -> word.rank().filter(_ -> word.isInSet() && word.precedence.revision() == horizon));
     }
 
     /** Whether every word has this key, and none has been put out. */
@@ -492,15 +500,11 @@ final class Words {
         return new LineIndex(Comparator.comparing(word -> word.precedence), (_, other) -> other.isProven());
     }
 
-    private void reachDownTo(long revision) {
-        if (revision < horizon) {
-            horizon = 0;
-        }
-    }
-
     private void index(Word word) {
         looksBelowBooks |= word.precedence.revision() == 0 || word.mayLapse();
-        reachDownTo(word.precedence.revision() - 1);
+        if (word.precedence.revision() <= Math.max(horizon, horizonsOfLots.getOrDefault(word.id.lot(), 0L))) {
+            horizon = 0;
+        }
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
         putOnItsLines(word);
