@@ -202,16 +202,25 @@ test("nor does it change another step if an earlier book lands only afterwards",
   await press(desk, "Withdraw");
   await see(desk, /^The withdrawal of 20 MW at 20.00.*verified receipt/);
   assert.equal((await market.client.placeSet(shorter)).type, "acknowledged");
-  assert.deepEqual(await market.standing("hydro", auction), ["first 10.00", "first 30.00"]);
+  assert.deepEqual(await market.standing("hydro", auction), ["first 10.00"]);
 
+  await row(desk, "10 MW at 30.00", "Sealed").waitFor({ state: "detached" });
   await market.client.lines(sealer);
   const longer = sealer.book([step(4000n, 5), step(3000n, 10), step(2000n, 20), step(1000n, 30)]);
-  await press(desk, "Change the bid of 30.00 on first");
-  await desk.getByLabel("New price").fill("25");
+  await press(desk, "Change the bid of 10.00 on first");
+  await desk.getByLabel("New price").fill("15");
   await press(desk, "Replace");
-  await see(desk, /^The replacement for 10 MW at 25.00.*verified receipt/);
+  await see(desk, /^The replacement for 30 MW at 15.00.*verified receipt/);
   assert.equal((await market.client.placeSet(longer)).type, "acknowledged");
-  assert.deepEqual(await market.standing("hydro", auction), ["first 10.00", "first 25.00"]);
+  const standing = ["first 15.00", "first 20.00", "first 30.00", "first 40.00"];
+  assert.deepEqual(await market.standing("hydro", auction), standing);
+  const lines = (await market.client.lines(sealer)).filter(({ state }) => state === "stands");
+  assert.deepEqual(lines.map(({ top }) => `${top.line}: ${top.amountCents}`).sort(), [
+    "1: 4000",
+    "2: 3000",
+    "3: 2000",
+    "4: 1500",
+  ]);
   await market.gavel("exchange", "cancel", "landing", "--reason", "Done");
 });
 
