@@ -94,7 +94,7 @@ Most survivors had 2 to 3 idle cores from about 1.7 s on. One had lost 1 to 1.5 
 | hashing the rows | 10 | 1.06 | 2.3 |
 
 Niceness orders the threads on one core. The likely cause is that the kernel balances by weight, and so gathers the light ones on a core of their own.
-Until the shard is held, rows are now hashed only on cores that `SpareCores` finds idle. A validator that its peers have lately named as lagging also puts off the ranking, and both until it has the amounts. The result needs only 11 validators' rows.
+Until the shard is held, rows are now hashed only on cores that `SpareCores` finds idle. A validator that its peers have lately named as lagging also puts off the ranking, and at first put off both until it had the amounts. The result needs only 11 validators' rows.
 
 **No run has shown that this brings the result sooner.** `LOOPS=3 WARM=25 benchmarks/slow-survivor.sh --scale 0.5 --seconds 40 --seed 5713` ran three times without the two changes (01fddf13, 04dc35e3) and with them, in turn, on 32 cores.
 
@@ -113,6 +113,54 @@ With seven silent, the traders' connections and waits took about two of a surviv
 Asking again for a stale chunk's shares was counted once in `CloseSpeed`, with seven gone: 48,500 shares after the close with it and 55,300 without, and results after 2,135 and 2,242 ms.
 
 On the starved machine of the earlier day the compilers took 0.6 core-seconds before the shares were combined, and the collector 0.3. At the others, the traders' waits for their awards took about 0.9 in the first 1.1 s.
+
+### A laggard's rows, again
+
+A day with three restarted survivors showed the price of that rule. The cold three had their amounts late, so the result needed all eleven warm ones. It came 0.85 s after the keys, and the last of the eleven took 0.67 s from its amounts to its rows.
+A laggard now waits only until the shard is held, like any other, since its keys and its part as a witness can then be done elsewhere. That was not timed by itself. It may cost a day with just one laggard about 0.2 s.
+
+## A quorum that returns after the close
+
+[Processes that wait](bugs/idle-while-waiting-for-a-quorum.md) now file their bids and make their shares. `LATE=1 benchmarks/restart.py` had four validators and 750,000 bids, killed 3 s before the close.
+Two were started and left to go idle, and the seconds run from the launch of the third. The three shared eight cores of a busy host, and the builds ran in turn.
+
+| seconds | d9aee186 | with the waiting work |
+| --- | --- | --- |
+| the third listens | 4.4, 3.7 | 4.2, 4.0 |
+| the batches are checked | 11.0, 10.9 | 9.0, 8.5 |
+| the shares are combined | 13.2, 13.1 | 10.7, 10.4 |
+| the result | 15.9, 15.4 | 13.2, 12.6 |
+
+**The target of 8 s is missed, and some of that gain is only the cores that the first two no longer take.** The last to start is needed for every chunk, and it files and shares from cold, as before.
+Of its 35 core-seconds, the compilers took 17 and the start 3. Only shares made on others' word of the heads would spare it the filing.
+
+On three cores, that validator made most of its shares on longs, 12 to 19 s after its launch: 3.9 core-seconds. The vector routines were still in the compiler's queue, which goes by how hot a method is.
+Alone on its store and beside other work, a validator had the last of them compiled after 6.1, 5.4, 10.3 and 4.5 s. With a fiftieth of the usual calls that took 3.3, 3.6 and 4.0 s, and they ran no slower in twelve fresh JVMs of either width.
+A twentieth was kept, to leave the profiles more calls. With it, seven starts of seven were warm when their metrics first answered, and two of three without it.
+
+## The settlement
+
+A settlement needs a quorum's word that their rows are on disk, so with seven gone it waits for the slowest survivor. Seconding that word would leave as few as five honest copies where there are eight now, so it was not built.
+But the disks were 3% busy. Each 2 MB was encoded at the lowest priority, and only once the last had been synced. The next is now encoded during the sync, at the opening's priority.
+On a calm day the encoding took 0.55 s of the second from the result to the rows on disk, so that is about the most that the overlap can give. It was not timed by itself.
+
+## What is left of a calm close
+
+A calm real day on 21 machines with AVX-512 had its result after 1.86 s. The cores had 0.2 idle until the keys were open, so there is no wait to take out. These are core-seconds of one validator, from the profiles of three and the threads' samples.
+
+| work | seconds |
+| --- | --- |
+| the kernel and the tunnels, much of it for the traders' polls | 1.4 |
+| the optimising compiler, though its niceness is 12 | 0.7 |
+| the last shares, with their confirmations | 0.75 |
+| sorting and hashing the rows, which mostly waits for memory | 0.63 |
+| computing keys, and checking others' | 0.58 |
+| following links | 0.41 |
+| judging the funds, on one thread | 0.30 |
+
+Half of the last row went to the accounts that could not pay for all that they had ever sent. Only those that lack funds for what stands are now sorted.
+The day had 240,000 heads and withdrawals, and 38,000 heads were combined after the close. So 1.5 s needs a fifth less work, and the first two rows are where it is.
+A key cannot go unchecked merely because its bid opens: a bidder and an opener together could then choose, after the release, whether that bid counts.
 
 ## Cheaper checks
 
