@@ -82,11 +82,7 @@ public final class Watch implements AutoCloseable {
     }
 
     /** @param at when the validators' time was its {@link Extract#throughNs} */
-    private record Pushed(int validator, Extract extract, Moment at) {
-        long timeNs(Moment now) {
-            return extract.throughNs() + at.until(now).toNanos();
-        }
-    }
+    private record Pushed(int validator, Extract extract, Moment at) {}
 
     private final Client client;
     private final Loop loop;
