@@ -458,8 +458,8 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .on(Scene.ROUGH_BOOKS)
                     .in(
                             "protocol.bid.Sealer",
-                            "List.of(nothing), random), last)",
-                            "List.of(nothing), random), Optional.empty())"),
+                            "List.of(hidden), random), last)",
+                            "List.of(hidden), random), Optional.empty())"),
             bug("a member that is taken for a head", ONLY_THE_CUT_OPENS)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.opening.HeadTable", "forbid(row); rows.setFrom", "rows.setFrom"),
