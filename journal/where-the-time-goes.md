@@ -323,3 +323,8 @@ The bare calm and silent rows are each release's first run. The limit for the re
 A real day on which 3 validators restarted at -47 s and 7 were killed at -2 s missed 46,644 timely bids with 6.0.0. No counter separated the ways in which a slow cluster makes more work.
 Which of the clients' paths send the packets of the last seconds, and in which methods do warm and restarted validators spend them? One machine has no tunnels, and cannot hold 40,000 traders beside 21 validators.
 That takes one such day and one calm day, on 69 machines, with every request counted by its cause and three validators profiled.
+
+## The twelfth question
+
+There are now two rival owners of a client's pacing: [a budget](one-budget.md) and [a timer](one-timer.md). The simulator has no tunnels, handshakes or compilers, and one machine cannot carry the whole crowd.
+Which of them misses fewer bids at full size, on the day with restarts and on the day with liars? Two groups of 69 machines each play one of those days with both.
