@@ -1,16 +1,19 @@
 package gavel.node.warm;
 
+import com.sun.management.OperatingSystemMXBean;
 import gavel.core.host.Host;
 import gavel.node.Seat;
 import gavel.node.watch.Monitor;
 import gavel.node.watch.Warming;
 import gavel.protocol.market.MarketRules;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.DoubleSupplier;
 
 /**
  * What a process can practise when a close is too near for its {@link WarmUp}. The real bids get their own code
@@ -23,8 +26,10 @@ final class LatePractice {
     /** From then on a large day fills the cores. */
     private static final Duration PEAK = Duration.ofSeconds(6);
 
-    /** The compiler takes one of them, and the real bids need two. */
-    private static final int FEWEST_CORES = 4;
+    /** A machine with fewer is still compiling the code of the real bids, which a practice would hold up. */
+    private static final double FEWEST_IDLE_CORES = 1.25;
+
+    private static final Duration MEASURED_FOR = Duration.ofSeconds(1);
 
     private final Warming monitor;
 
@@ -32,17 +37,14 @@ final class LatePractice {
         this.monitor = monitor;
     }
 
-    /** Returns whether there was time and room for it, and then only at the peak. */
-    static boolean hold(Warming monitor, BiFunction<Seat, Host, Host> wrap, int cores)
+    /** Returns false at once if there is no time for it, and otherwise true at the peak. */
+    static boolean hold(Warming monitor, BiFunction<Seat, Host, Host> wrap, DoubleSupplier idleCores)
             throws InterruptedException, ExecutionException {
-        while (!monitor.mayPractise() && !monitor.closesWithin(NEEDS)) {
-            Thread.sleep(WarmUp.POLL);
-        }
-        if (cores < FEWEST_CORES || monitor.closesWithin(NEEDS)) {
+        if (monitor.closesWithin(NEEDS)) {
             return false;
         }
         try {
-            var _ = WarmUp.nicely(() -> new LatePractice(monitor).practise(wrap));
+            var _ = WarmUp.nicely(() -> new LatePractice(monitor).practise(wrap, idleCores));
         } catch (CancellationException _) {
             // What it has done still helps.
         }
@@ -52,8 +54,21 @@ final class LatePractice {
         return true;
     }
 
-    private int practise(BiFunction<Seat, Host, Host> wrap)
+    /** How many cores the machine has left idle since the last call. */
+    static double idleCores() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return (1 - system.getCpuLoad()) * system.getAvailableProcessors();
+    }
+
+    private int practise(BiFunction<Seat, Host, Host> wrap, DoubleSupplier idleCores)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        var _ = idleCores.getAsDouble();
+        do {
+            Thread.sleep(MEASURED_FOR);
+            if (monitor.closesWithin(NEEDS) || !monitor.closesWithin(Monitor.NEAR_A_CLOSE)) {
+                return 0;
+            }
+        } while (idleCores.getAsDouble() < FEWEST_IDLE_CORES || !monitor.mayPractise());
         giveWay();
         try (PracticeCluster cluster = PracticeCluster.start(wrap);
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {

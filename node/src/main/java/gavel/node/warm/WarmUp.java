@@ -95,8 +95,7 @@ public final class WarmUp implements AutoCloseable {
             while (!attempt()) {
                 monitor.warmth(Warmth.PUT_OFF);
                 LOG.info("the warm-up is put off, because an auction is near its close");
-                if (!practisedLate
-                        && LatePractice.hold(monitor, wrap, Runtime.getRuntime().availableProcessors())) {
+                if (!practisedLate && LatePractice.hold(monitor, wrap, LatePractice::idleCores)) {
                     practisedLate = true;
                     lowerTheCompiler();
                 }

@@ -16,24 +16,25 @@ class LatePracticeTest {
 
     @Test
     void itBeginsInTheRushAndStopsAtThePeak() throws Exception {
-        assertThat(hold(Duration.ofSeconds(40), 4, true)).isTrue();
+        assertThat(hold(Duration.ofSeconds(100), 2, true)).isTrue();
         assertThat(validators).hasValue(4);
     }
 
     @Test
-    void itLeavesAloneALastMomentAndASmallMachine() throws Exception {
-        assertThat(hold(Duration.ofSeconds(15), 4, true)).isFalse();
-        assertThat(hold(Duration.ofSeconds(40), 3, true)).isFalse();
+    void aStartInTheLastMomentsKeepsItsCompiler() throws Exception {
+        assertThat(hold(Duration.ofSeconds(15), 2, true)).isFalse();
         assertThat(validators).hasValue(0);
     }
 
     @Test
-    void itDoesNotWaitPastTheCloseForAProcessThatIsNotReady() throws Exception {
-        assertThat(hold(Duration.ZERO, 4, false)).isFalse();
+    void aBusyMachineAndAProcessThatIsNotReadyDoNotPractise() throws Exception {
+        assertThat(hold(Duration.ofSeconds(100), 1, true)).isTrue();
+        assertThat(hold(Duration.ofSeconds(100), 2, false)).isTrue();
+        assertThat(validators).hasValue(0);
     }
 
-    /** The peak comes as soon as a practice validator is made. */
-    private boolean hold(Duration untilTheClose, int cores, boolean ready) throws Exception {
+    /** Each look at the cores takes 32 s, and the peak comes as soon as a practice validator is made. */
+    private boolean hold(Duration untilTheClose, double idleCores, boolean ready) throws Exception {
         left = untilTheClose;
         Warming monitor = new Warming() {
             @Override
@@ -58,6 +59,9 @@ class LatePracticeTest {
                     left = Duration.ofSeconds(5);
                     return host;
                 },
-                cores);
+                () -> {
+                    left = left.minusSeconds(32);
+                    return idleCores;
+                });
     }
 }
