@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A cancellation, suspension, revocation or withdrawal of lots on its way. Validators hold it, and put it ahead of the cuts.
- * They do that for a cancellation however long the quorum is away. Any other misses an auction unless a quorum has voted for it by
- * 10 s after that one's close, whoever holds it.
+ * They do that for a cancellation however long the quorum is away. From 10 s after a close, any other needs the word of 2q-n
+ * validators that they had it by then. Holders keep each other's word, and give their own when the quorum returns.
  *
  * @param outcome completes once the log has decided it, which takes a quorum
  * @param holders completes within a few seconds, with or without a quorum

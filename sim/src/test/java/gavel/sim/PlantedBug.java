@@ -623,7 +623,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "status(key) == KeyStatus.REVOKED"),
             bug("a vote for a bar that was made up long after the close", BARS_ARE_NOT_BACKDATED)
                     .on(Scene.BACKDATED)
-                    .in("core.log.UrgentOrders", "host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns()", "0"),
+                    .in("core.log.UrgentOrders", "closeNs + Timer.ORDER_AFTER_CLOSE.ns() < seenNs", "false"),
             bug("an order under a revoked key", ORDERS_ARE_AUTHORISED)
                     .on("several keys")
                     .in(

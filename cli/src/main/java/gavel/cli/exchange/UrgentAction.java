@@ -125,12 +125,12 @@ abstract class UrgentAction extends ExchangeAction {
         return prospects(cluster, holders, "That settles it: " + certain, "When a quorum returns " + certain, doubtful);
     }
 
-    /** The same for an order that voids bids, which validators give up soon after a close. */
+    /** The same for an order that voids bids, whose holders must prove its age after a long outage. */
     static String prospectsAtTheClose(Cluster cluster, UrgentOrder.Holders holders, String certain, String doubtful) {
-        String ifInTime = "If a quorum returns in time, " + certain;
-        return prospects(cluster, holders, ifInTime, ifInTime, doubtful)
-                + " It is lost for an auction if no quorum has voted for it by %d s after that one's close. You can still cancel or postpone that auction."
-                        .formatted(Timer.ORDER_AFTER_CLOSE.duration().toSeconds());
+        String onReturn = "When a quorum returns " + certain;
+        return prospects(cluster, holders, onReturn, onReturn, doubtful)
+                + " From %d s after a close, that takes the word of %d of these holders. You can still cancel or postpone that auction."
+                        .formatted(Timer.ORDER_AFTER_CLOSE.duration().toSeconds(), cluster.overlap());
     }
 
     private static String prospects(

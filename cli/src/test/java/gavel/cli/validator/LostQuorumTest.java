@@ -69,15 +69,15 @@ class LostQuorumTest {
     }
 
     @Test
-    void butIfTheQuorumReturnsMuchLaterTheBidsCountAndTheRepeatSaysSo(@TempDir Path folder) throws Exception {
+    void soDoesOneWhoseQuorumReturnsMuchLater(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             Instant close = suspendInAnOutage(admin, folder, 20);
             Thread.sleep(Math.max(0, Instant.now().until(close.plusSeconds(10)).toMillis()));
             admin.start(config("a"));
 
             assertThat(admin.ok("auction results --wait --auction day" + CLUSTER))
-                    .contains("hydro");
-            admin.refused("exchange suspend hydro" + EXCHANGE, 1, "It did NOT reach day");
+                    .doesNotContain("hydro");
+            assertThat(admin.ok("exchange suspend hydro" + EXCHANGE)).contains("It reached day");
         }
     }
 
@@ -98,8 +98,8 @@ class LostQuorumTest {
         assertThat(ran.exit()).isEqualTo(3);
         assertThat(ran.text())
                 .contains(
-                        "held by 2 of 4 validators. If a quorum returns in time",
-                        "lost for an auction if no quorum has voted for it by 10 s after");
+                        "held by 2 of 4 validators. When a quorum returns",
+                        "From 10 s after a close, that takes the word of 2 of these holders");
         return close;
     }
 

@@ -253,6 +253,7 @@ public final class ControlLog {
             case LogMessage.SnapshotPage page -> join.onPage(from, page);
             case LogMessage.Vouch vouch -> checkpoints.onVouch(from, vouch);
             case LogMessage.Vouched vouched -> checkpoints.onVouched(vouched);
+            case LogMessage.Sighted sighted -> agree(from, _ -> urgent.sightings().onMessage(from, sighted, this::advanceSoon));
             case LogMessage.RulesVote vote -> adoption.onVote(from, vote);
         }
     }
@@ -270,6 +271,7 @@ public final class ControlLog {
         join.tick();
         // The pool lacks them after a restart, and may have had no room.
         urgent.all().forEach(pool::spread);
+        urgent.tick();
         pool.tick();
         adoption.tick();
         reads.tick();

@@ -31,9 +31,9 @@ import java.util.stream.Stream;
  * outlast a loss of the quorum, and while one is held the process helps to lock no block that would make it too late. So
  * n - q + 1 honest holders put it ahead of the cuts.
  *
- * <p>For one that voids bids, that ends {@link Timer#ORDER_AFTER_CLOSE} after a close that it would reach. It is then
- * <i>overdue</i>, since nobody can tell it from one that was made up later. It gets no vote until that close has a cut or its
- * auctions are cancelled, and then does what it still can.
+ * <p>From {@link Timer#ORDER_AFTER_CLOSE} after a close that it would reach, one that voids bids needs {@link Sightings} from before
+ * that limit. Without them it is <i>overdue</i>, since it may have been made up later. It gets no vote until that close has a cut or its
+ * auctions are cancelled, and then does what it still can. A process that had it in time first hears what a quorum has seen.
  *
  * <p>The revocation of one of the exchange's keys goes ahead of all that this key has signed, and no order that needs the key stands in anything's way meanwhile.
  */
@@ -42,6 +42,10 @@ final class UrgentOrders {
     private static final int MAX_HELD = 256;
 
     private static final int MAX_HELD_BYTES = 4 << 20;
+
+    /** The first may have begun before the limit. */
+    private static final int ROUNDS_OF_ASKING = 2;
+
     private static final Table<Order> STORED = new Table<>("log-cancellation", Order.class);
     private static final Domain SIGNERS = new Domain("held-signers");
 
@@ -56,11 +60,17 @@ final class UrgentOrders {
         /** The log's height when it came, or when this process started. */
         final long since;
 
+        final Digest subject;
+
+        /** The round of sightings in which it was last within the limit. */
+        long round;
+
         Held(Verified<?> verified, Order order, Source source, long since) {
             this.since = since;
             this.verified = verified;
             this.order = order;
             this.source = source;
+            this.subject = order.subject();
             this.topic = order.instruction().topic();
         }
     }
@@ -69,6 +79,7 @@ final class UrgentOrders {
     private final Host host;
     private final Store store;
     private final Ledger ledger;
+    private final Sightings sightings;
     private final List<Held> stored = new ArrayList<>();
 
     /** Those of them that would take effect now. */
@@ -79,11 +90,12 @@ final class UrgentOrders {
         this.host = self.host();
         this.store = host.store();
         this.ledger = ledger;
+        this.sightings = new Sightings(self);
         List<Order> found = new ArrayList<>();
         STORED.scan(store, found::add);
         // Release 6.0.0 stored orders with a false signature.
         for (Order order : found) {
-            Verified.check(cluster, order).ifPresentOrElse(it -> stored.add(held(it, order)), () -> delete(order));
+            Verified.check(cluster, order).ifPresentOrElse(it -> keep(held(it, order)), () -> delete(order));
         }
         dropSpent();
     }
@@ -107,7 +119,7 @@ final class UrgentOrders {
                 && rivals.stream().mapToInt(old -> old.verified.bytes()).sum() < MAX_HELD_BYTES
                 && held.stream().noneMatch(other -> replaces(other, fresh) || hasWaitedFor(other, order))) {
             held.add(fresh);
-            stored.add(fresh);
+            keep(fresh);
             STORED.put(store, order, placeOf(order));
             replaced.forEach(this::forget);
         }
@@ -199,8 +211,8 @@ final class UrgentOrders {
     boolean precede(Body body) {
         Optional<Digest> topic = held.isEmpty() ? Optional.empty() : topicOf(body);
         return held.stream()
-                .anyMatch(it -> ((!isOverdue(it.order) && racesWith(body, it.order))
-                                || overtakes(body, topic, it.order, it.topic))
+                .anyMatch(it -> ((racesWith(body, it.order) && (!isOverdue(it.order) || awaitsProof(it)))
+                                || (overtakes(body, topic, it.order, it.topic) && !givesWay(it, body)))
                         && !isBeingRevoked(it.order));
     }
 
@@ -210,7 +222,31 @@ final class UrgentOrders {
         return isPostdated(order)
                 || isOverdue(order)
                 || held.stream()
-                        .anyMatch(it -> isOverdue(it.order) && overtakes(body, topicOf(body), it.order, it.topic));
+                        .anyMatch(it -> isOverdue(it.order) && overtakes(body, topicOf(body), it.order, it.topic) && !givesWay(it, body));
+    }
+
+    /** An overdue order waits for a cut, and that cut for any order whose age is proved. So such a one may overtake it. */
+    private boolean givesWay(Held it, Body body) {
+        return isOverdue(it.order)
+                && body.order().filter(other -> isLateAt(other, host.wallNs()) && !isOverdue(other)).isPresent();
+    }
+
+    /** Whether this process had it in time, and a quorum has yet to say who else did. */
+    private boolean awaitsProof(Held it) {
+        return !isLateAt(it.order, sightings.ownNs(it.subject)) && sightings.rounds() < it.round + ROUNDS_OF_ASKING;
+    }
+
+    void tick() {
+        held.stream().filter(it -> !isLateAt(it.order, host.wallNs())).forEach(it -> it.round = sightings.rounds());
+        sightings.tick(() -> held.stream()
+                .filter(it -> ledger.reaches(it.order, _ -> true))
+                .map(it -> it.subject)
+                .distinct()
+                .toList());
+    }
+
+    Sightings sightings() {
+        return sightings;
     }
 
     /** Whether the order may do less after this block than before it. */
@@ -230,7 +266,7 @@ final class UrgentOrders {
 
     /** Whether an order that voids bids already comes too late for an auction that closes after its date. */
     boolean isPartlyLate(Order order) {
-        return isOverdue(order)
+        return (isOverdue(order) && held.stream().noneMatch(it -> it.order.equals(order) && awaitsProof(it)))
                 || (!(order.instruction() instanceof Instruction.Cancel || revokesKey(order))
                         && ledger.hasCutAnAuctionAfter(order.issuedNs()));
     }
@@ -251,9 +287,18 @@ final class UrgentOrders {
         return new Held(verified, order, Source.of(order, cluster, ledger), ledger.height());
     }
 
+    private void keep(Held it) {
+        it.round = sightings.rounds();
+        stored.add(it);
+        sightings.hold(it.subject);
+    }
+
     private void forget(Held it) {
         held.remove(it);
         stored.remove(it);
+        if (stored.stream().noneMatch(other -> other.subject.equals(it.subject))) {
+            sightings.forget(it.subject);
+        }
         delete(it.order);
     }
 
@@ -310,7 +355,12 @@ final class UrgentOrders {
     }
 
     private boolean isOverdue(Order order) {
-        return ledger.reaches(order, closeNs -> closeNs < host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns());
+        return isLateAt(order, host.wallNs()) && isLateAt(order, sightings.provedNs(order.subject()));
+    }
+
+    /** Whether that time is past the limit of some close that it would reach. */
+    private boolean isLateAt(Order order, long seenNs) {
+        return ledger.reaches(order, closeNs -> closeNs + Timer.ORDER_AFTER_CLOSE.ns() < seenNs);
     }
 
     private boolean endsItsTime(Command command, Order order) {

@@ -1,5 +1,6 @@
 package gavel.core.message;
 
+import gavel.crypto.sign.Signature;
 import gavel.protocol.Edition;
 import gavel.protocol.close.Cut;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -170,6 +171,24 @@ public sealed interface LogMessage extends Message {
     /** A vote for {@link Command.AdoptRules}. */
     @Tag(84)
     record RulesVote(Edition edition, Vote vote) implements LogMessage {}
+
+    /** A validator's word of when it first had an urgent order. */
+    record Sighting(int validator, long atNs, Signature signature) {}
+
+    record Seen(Digest order, List<Sighting> by) {}
+
+    /**
+     * Who had which orders when. A peer answers with its own, unless this has none.
+     *
+     * @param isAll whether the sender votes, and holds no other order that would void bids
+     */
+    @Tag(85)
+    record Sighted(List<Seen> orders, boolean isAll) implements LogMessage {
+        @Override
+        public boolean bulk() {
+            return orders.size() > 16;
+        }
+    }
 
     private static boolean large(Body body) {
         return body.commands().stream().anyMatch(LogMessage::large);

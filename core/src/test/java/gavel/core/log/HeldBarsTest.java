@@ -4,6 +4,9 @@ import static gavel.core.log.Market.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import gavel.core.host.Peer;
+import gavel.wire.Domain;
+import gavel.wire.Digest;
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
 import gavel.core.message.LogMessage;
@@ -259,40 +262,107 @@ class HeldBarsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void afterALongerOutageItIsLostAndDelaysNoCut(boolean holdersRestart) {
+    void afterALongerOutageOneHolderWithThreeSightingsIsEnough(boolean holdersRestart) {
         IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
         assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
         net.runMs(11_000);
-        assertThat(hold(inTime, 5, 6, 7)).containsOnly(false);
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
         if (holdersRestart) {
-            IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
-            net.start(5, 6, 7);
+            net.kill(5, 0);
+            net.start(5);
         }
-        net.start(1, 2);
+        net.start(1, 2, 3, 4);
+
+        submitCuts();
+        assertThat(net.msUntil(this::areCut)).isLessThan(2_000);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    /** Two may both be liars. */
+    @Test
+    void oneThatOnlyTwoHadInTimeComesAfterTheCutAndHardlyDelaysIt() {
+        IntStream.of(1, 2, 3, 4, 5).forEach(validator -> net.kill(validator, 0));
+        hold(inTime, 6, 7);
+        net.runMs(11_000);
+        net.start(1, 2, 3);
 
         submitCuts();
         assertThat(net.msUntil(this::areCut)).isLessThan(2_000);
         assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
-        net.msUntil(() -> net.log(1).ledger().decided(inTime).isPresent());
         assertThat(order(inTime)).isEqualTo(missedBoth());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatAQuorumHoldsCountsHoweverLongItsHoldersAreApart(boolean holdersRestart) {
+        net.lose = _ -> true;
+        assertThat(hold(inTime, 3, 4, 5, 6, 7)).containsOnly(true);
+        net.runMs(11_000);
+        IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
+        if (holdersRestart) {
+            IntStream.of(3, 4, 5).forEach(validator -> net.kill(validator, 0));
+            net.start(3, 4, 5);
+        }
+        net.lose = _ -> false;
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    void oneThatAllHoldCountsHoweverLongTheOutage() {
+        net.lose = _ -> true;
+        assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(true);
+        net.runMs(11_000);
+        net.lose = _ -> false;
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
     }
 
     @Test
     @ExpectedToFail(
-            value = "an urgent order is lost if no quorum votes for it by 10 s after the close",
+            value = "holders that were apart cannot prove an order's age if some of them then deny it and others are gone",
             withExceptions = AssertionError.class)
-    void oneThatAllHoldCountsHoweverLongTheOutage() {
+    void norCanAHolderThatLiesLoseIt() {
         List<KeyStatus> statuses;
         try {
             net.lose = _ -> true;
-            assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(true);
+            assertThat(hold(inTime, 3, 4, 5, 6, 7)).containsOnly(true);
             net.runMs(11_000);
+            IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+            net.wipe(5);
+            net.start(5);
             net.lose = _ -> false;
             statuses = onceCut(1);
         } catch (AssertionError e) {
             throw new IllegalStateException("the set-up failed", e);
         }
         assertThat(statuses).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    void anEarlierAttemptThatIsOverdueDoesNotKeepOutOneWithAProof() {
+        Order earlier = signed(CLOSE_NS - 2, HEIGHT, new Instruction.Suspend("alice", true));
+        net.lose = packet -> packet.from().validator() < 5 || packet.to().validator() < 5;
+        hold(earlier, 1);
+        hold(signed(CLOSE_NS - 1, HEIGHT, earlier.instruction()), 5, 6, 7);
+        net.runMs(11_000);
+        IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
+        net.lose = _ -> false;
+        assertThat(onceCut(1)).containsOnly(KeyStatus.SUSPENDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLiarCanNeitherForgeSightingsNorRepeatItsOwn(boolean forges) {
+        net.runMs(11_000);
+        Digest signed = new Domain("order-sighting").hash(market.cluster.id(), inTime.subject(), 0L);
+        List<LogMessage.Sighting> sightings = IntStream.of(5, 6, 7)
+                .mapToObj(it -> new LogMessage.Sighting(forges ? it : 7, 0, market.keys.identity(7).sign(signed)))
+                .toList();
+        net.logs().forEach(log -> log.onMessage(
+                new Peer(7, 0), new LogMessage.Sighted(List.of(new LogMessage.Seen(inTime.subject(), sightings)), true)));
+        net.log(7).submit(inTime);
+        net.runMs(1000);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
     }
 
     @Test
@@ -345,7 +415,7 @@ class HeldBarsTest {
                 .anyMatch(packet -> packet.message() instanceof LogMessage.Voted voted
                         && voted.header().height() > HEIGHT);
         net.start(5);
-        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
     }
 
     @ParameterizedTest
@@ -358,15 +428,16 @@ class HeldBarsTest {
 
         submitCuts();
         assertThat(net.msUntil(this::areCut)).isLessThan(30_000);
-        assertThat(order(inTime)).isEqualTo(missedBoth());
+        assertThat(order(inTime))
+                .isEqualTo(aheadS < 0 ? missedBoth() : new Outcome.Barred(false, List.of(market.id("day"), market.id("twin")), List.of()));
     }
 
     @Test
     void oneThatIsLostForOneCloseStillReachesTheNextAndNothingOvertakesIt() {
         var _ = order(market.order(market.list("tomorrow", Duration.ofDays(1).toNanos())));
         IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
-        hold(inTime, 5, 6, 7);
         net.runMs(11_000);
+        hold(inTime, 5, 6, 7);
         net.start(1, 2, 3, 4);
         Order planned = signed(1000, HEIGHT + 1, new Instruction.ChangeKey("alice", key(3)));
         net.logs().forEach(log -> log.submit(planned));
@@ -382,9 +453,9 @@ class HeldBarsTest {
     void whileOneIsOverdueTheExchangeCanCancelAndGiveOtherOrders() {
         IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
         Order withdrawal = signed(CLOSE_NS - 1, HEIGHT, withdrawal());
+        net.runMs(11_000);
         hold(inTime, 5, 6, 7);
         hold(withdrawal, 5, 6, 7);
-        net.runMs(11_000);
         net.start(1, 2);
 
         assertThat(order(market.order(Market.enrol("bob", 9)))).isEqualTo(new Outcome.Applied());

@@ -38,7 +38,7 @@ public enum Refusal {
             "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'"),
     UNKNOWN_LOT("the auction has no such lot"),
     PAST_CLOSE(
-            "the lots were not changed. The order must be signed before the close and find a quorum within 10 s of it"),
+            "the lots were not changed. The order must be signed before the close and reach enough validators within 10 s of it"),
     TOO_MANY_DIVISIBLE_LOTS(
             "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions"),
     OLDER_RULES(

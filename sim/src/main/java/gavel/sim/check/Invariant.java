@@ -63,7 +63,7 @@ public enum Invariant {
     /** A bar reaches just those auctions that it was signed before the close of, and that no cut at that close has come before. */
     BARS_COME_BEFORE_CUTS,
 
-    /** An order voids bids only if a quorum voted for it by 10 s after their close, by the honest voters' clocks. */
+    /** An order voids bids only if a quorum voted for it, or 2q-n had it, by 10 s after their close, by the honest ones' clocks. */
     BARS_ARE_NOT_BACKDATED,
 
     /** The log has an order only if keys that work at its block, and did when they signed, have the right to give it. */

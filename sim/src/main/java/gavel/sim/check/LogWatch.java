@@ -58,6 +58,9 @@ final class LogWatch {
     /** By block and honest validator, the earliest time on its first votes. */
     private final Map<BlockHeader, Map<Integer, Long>> preparedNs = new HashMap<>();
 
+    /** By order and honest validator, the earliest time at which it says that it had it. */
+    private final Map<Digest, Map<Integer, Long>> sightedNs = new HashMap<>();
+
     private final Map<Long, BlockHeader> committable = new HashMap<>();
     private final Map<Digest, Body> bodies = new HashMap<>();
     private final Map<Digest, Outcome> outcomes = new HashMap<>();
@@ -109,6 +112,11 @@ final class LogWatch {
                             .merge(voted.vote().validator(), voted.vote().timeNs(), Math::min);
                 case COMMIT -> count(voted);
             }
+        }
+        if (message instanceof LogMessage.Sighted sighted && !liars.contains(from.peer().validator())) {
+            sighted.orders().forEach(seen -> seen.by().stream()
+                    .filter(it -> !liars.contains(it.validator()))
+                    .forEach(it -> sightedNs.computeIfAbsent(seen.order(), _ -> new HashMap<>()).merge(it.validator(), it.atNs(), Math::min)));
         }
         Records.find(message, Body.class).forEach(body -> bodies.putIfAbsent(body.digest(), body));
         Records.find(message, Commit.class).forEach(this::learn);
@@ -222,9 +230,12 @@ final class LogWatch {
             long inTime = preparedNs.getOrDefault(header, Map.of()).values().stream()
                     .filter(timeNs -> timeNs <= closeNs + 10 * Agenda.SECOND)
                     .count();
+            long sighted = sightedNs.getOrDefault(order.subject(), Map.of()).values().stream()
+                    .filter(timeNs -> timeNs <= closeNs + 10 * Agenda.SECOND)
+                    .count();
             Invariant.BARS_ARE_NOT_BACKDATED.require(
-                    inTime >= cluster.quorum() - liars.size(),
-                    () -> order.instruction() + " voids bids with " + inTime + " honest votes in time");
+                    inTime >= cluster.quorum() - liars.size() || sighted >= Math.max(1, cluster.overlap() - liars.size()),
+                    () -> "%s voids bids with %d honest votes and %d sightings in time".formatted(order.instruction(), inTime, sighted));
         });
     }
 
