@@ -8,6 +8,7 @@ import gavel.core.host.Timer;
 import gavel.core.lane.Held;
 import gavel.core.lane.Replica;
 import gavel.core.log.ControlLog;
+import gavel.core.log.Verified;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.HoldingsMessage;
 import gavel.core.message.LaneMessage;
@@ -49,6 +50,7 @@ import gavel.protocol.api.Outlook;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.log.Chain;
 import gavel.wire.Digest;
@@ -148,6 +150,17 @@ public final class Validator {
     /** Whether another machine runs this process. This one then only serves its disk, until it is told to take over. */
     public boolean superseded() {
         return recovery.superseded();
+    }
+
+    /** Whether a later start has reached some peers, though too few to stop this one. No quorum can rely on it until it restarts. */
+    public boolean outvoted() {
+        return recovery.isOutvoted();
+    }
+
+    /** As {@link ControlLog#hold}, but only the machine that has all of this validator's promises makes another. */
+    public void hold(Verified<Order> order, Consumer<Boolean> reply) {
+        boolean speaks = recovery.answersPeers();
+        log.hold(order, holds -> reply.accept(holds && speaks));
     }
 
     /** The running machine that this process takes over from, while it cannot finish without it. */
@@ -419,16 +432,15 @@ public final class Validator {
 
     private void onHoldings(int sender, HoldingsMessage message) {
         switch (message) {
-            case HoldingsMessage.AskHeld it -> heldInquiry.onQuestion(sender, it);
+            case HoldingsMessage.AskHeld it ->
+                heldInquiry.onQuestion(
+                        sender, it, run(it.auction()).map(run -> run.lanes().inheritance()));
             case HoldingsMessage.NotHeld it ->
                 run(it.auction())
                         .ifPresent(run ->
                                 heldInquiry.onAnswer(sender, it, run.lanes().inheritance()));
-            case HoldingsMessage.AskLastTips(Digest auction) -> {
-                if (sender == self.validator() || !recovery.isCopyingFormer()) {
-                    cancelled.onAsk(sender, auction);
-                }
-            }
+            case HoldingsMessage.AskLastTips(Digest auction) ->
+                cancelled.onAsk(sender, auction, sender != self.validator() && recovery.isCopyingFormer());
             case HoldingsMessage.LastTips it -> cancelled.onTips(sender, it);
         }
     }
@@ -595,6 +607,14 @@ public final class Validator {
     }
 
     private void activate() {
+        if (recovery.lacksFormersMemory()) {
+            log.inheritOrders(this::beginVoting);
+        } else {
+            beginVoting();
+        }
+    }
+
+    private void beginVoting() {
         recovery.inherited();
         self.store().afterSync(() -> {
             if (self.retired()) {

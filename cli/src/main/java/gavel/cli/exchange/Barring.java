@@ -116,9 +116,10 @@ final class Barring {
         if (result.missed().isEmpty()) {
             return result.unknown().isEmpty() ? Exit.OK : Exit.FAILED;
         }
-        command.tell("It reaches an auction only if it is signed before the close and enough validators have it within 10 s of that,"
-                + " and none that was listed before the upgrade to 4.0.0."
-                + " 'gavel exchange cancel' still voids all of an auction's bids until its close entry.");
+        command.tell(
+                "It reaches an auction only if it is signed before the close and enough validators have it within 10 s of that,"
+                        + " and none that was listed before the upgrade to 4.0.0."
+                        + " 'gavel exchange cancel' still voids all of an auction's bids until its close entry.");
         return Exit.FAILED;
     }
 

@@ -304,10 +304,8 @@ public enum Timer {
     /** How far ahead an order may be dated, unless the root signs it. The ledger forgets orders by their dates, and then takes no earlier one. */
     ORDER_AHEAD(ofSeconds(60)),
 
-    /** How long after a close an order that voids bids there may first be seen. Its date is only the exchange's word. */
+    /** How long after a close an order that voids bids there still gets votes. Its date is only the exchange's word. */
     ORDER_AFTER_CLOSE(ofSeconds(10)),
-    /** How often those who hold such an order say who had it when. */
-    SIGHTINGS(ofMillis(500)),
     /**
      * How long a peer that sent false work is ignored. Such work then takes a thousandth of a worker, and a repaired
      * peer is soon heard.

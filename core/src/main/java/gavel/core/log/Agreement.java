@@ -76,6 +76,7 @@ final class Agreement {
     private final Consumer<Block> apply;
     private final Candidates candidates;
     private final Locks locks;
+    private final Bequest bequest;
     private final Patience patience;
     private final Ballots ballots;
     private final Backoff resend;
@@ -110,6 +111,7 @@ final class Agreement {
         this.round = new Round(proofs.view(), chain.height() + 1);
         this.candidates = new Candidates(self);
         this.locks = new Locks(self, proofs, candidates);
+        this.bequest = new Bequest(self, chain.ledger(), urgent, candidates);
         this.ballots = new Ballots(self.cluster());
         this.resend = new Backoff(self, Repeat.LOG_VOTES);
         this.bodyFetch = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
@@ -146,6 +148,10 @@ final class Agreement {
 
     Locks locks() {
         return locks;
+    }
+
+    Bequest bequest() {
+        return bequest;
     }
 
     /** Whether this process, in any boot, may have voted for a next block that would defeat this urgent order. */
@@ -205,6 +211,7 @@ final class Agreement {
     }
 
     void tick() {
+        bequest.tick();
         keepTime();
         if (self.active()) {
             patience.tick(this::keepTime);

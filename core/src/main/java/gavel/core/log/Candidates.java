@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The valid bodies proposed for the next block. Each is on disk before this process votes for it or locks on it, so
@@ -45,6 +47,10 @@ final class Candidates {
         static Optional<Encoded> under(Lock lock, Body body) {
             return Optional.of(new Encoded(body))
                     .filter(it -> it.digest.equals(lock.header().commands()));
+        }
+
+        static Optional<Encoded> checked(Cluster cluster, Body body) {
+            return Optional.of(new Encoded(body)).filter(it -> it.verify(cluster));
         }
 
         Body body() {
@@ -82,6 +88,11 @@ final class Candidates {
 
     Optional<Body> get(Digest digest) {
         return Optional.ofNullable(bodies.get(digest));
+    }
+
+    /** In an order that a restart keeps. */
+    Stream<Body> all() {
+        return new TreeMap<>(bodies).values().stream();
     }
 
     boolean anyMatch(Predicate<Body> condition) {

@@ -195,6 +195,11 @@ public final class ControlLog {
         agreement.ifPresentOrElse(it -> it.locks().inherit(memories, then), then);
     }
 
+    /** Takes the urgent orders of the running machine that this one takes over from, and then runs {@code then}. */
+    public void inheritOrders(Runnable then) {
+        agreement.ifPresentOrElse(it -> it.bequest().claim(then), then);
+    }
+
     /** Whether it has applied every block up to the highest commit adopted. */
     public boolean caughtUp() {
         return replica.height() >= adoptedHeight;
@@ -253,7 +258,12 @@ public final class ControlLog {
             case LogMessage.SnapshotPage page -> join.onPage(from, page);
             case LogMessage.Vouch vouch -> checkpoints.onVouch(from, vouch);
             case LogMessage.Vouched vouched -> checkpoints.onVouched(vouched);
-            case LogMessage.Sighted sighted -> agree(from, _ -> urgent.sightings().onMessage(from, sighted, this::advanceSoon));
+            case LogMessage.Sighted sighted ->
+                agree(from, _ -> urgent.sightings().onMessage(from, sighted, this::advanceSoon));
+            case LogMessage.ClaimBequest(int index) ->
+                agreement.ifPresent(it -> it.bequest().onClaim(from, index));
+            case LogMessage.Bequeathed item ->
+                agreement.ifPresent(it -> it.bequest().onBequeathed(from, item));
             case LogMessage.RulesVote vote -> adoption.onVote(from, vote);
         }
     }

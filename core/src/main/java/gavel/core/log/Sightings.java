@@ -39,6 +39,8 @@ final class Sightings {
     /** What one message has checked. The rest waits for its repeat. */
     private static final int CHECKED_AT_ONCE = 1024;
 
+    private static final int LOG_ROUNDS_APART = 5;
+
     private record News(Digest order, Sighting sighting) {}
 
     private final Self self;
@@ -56,7 +58,7 @@ final class Sightings {
     Sightings(Self self) {
         this.self = self;
         this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, 1);
-        this.period = new Timing.Period(self.host(), Timer.SIGHTINGS.ns());
+        this.period = new Timing.Period(self.host(), LOG_ROUNDS_APART * Timer.LOG_ROUND.ns());
     }
 
     /** Signs the present time, unless the disk has an earlier one. */
@@ -68,7 +70,22 @@ final class Sightings {
                             .or(() -> Optional.ofNullable(ofOthers.remove(order)))
                             .orElseGet(() -> new Seen(order, List.of())));
             long nowNs = self.host().wallNs();
-            add(order, List.of(new Sighting(self.validator(), nowNs, self.identity().sign(signed(order, nowNs)))));
+            add(
+                    order,
+                    List.of(new Sighting(
+                            self.validator(), nowNs, self.identity().sign(signed(order, nowNs)))));
+        }
+    }
+
+    /** All that is known of it, for this validator's next machine. */
+    Seen all(Digest order) {
+        return new Seen(order, of(order));
+    }
+
+    /** Takes the word of this validator's last machine, for an order that is held. */
+    void inherit(Seen seen) {
+        if (areSigned(seen.by().stream().map(it -> new News(seen.order(), it)).toList())) {
+            add(seen.order(), seen.by());
         }
     }
 
@@ -106,7 +123,8 @@ final class Sightings {
         isAsked |= !message.orders().isEmpty();
         List<News> news = message.orders().stream()
                 .flatMap(seen -> seen.by().stream().map(it -> new News(seen.order(), it)))
-                .filter(it -> it.sighting.atNs() < Math.min(provedNs(it.order), timeOf(it.sighting.validator(), it.order)))
+                .filter(it ->
+                        it.sighting.atNs() < Math.min(provedNs(it.order), timeOf(it.sighting.validator(), it.order)))
                 .limit(CHECKED_AT_ONCE)
                 .toList();
         var _ = checking.run(from, () -> Wire.encode(message).length, () -> areSigned(news), areSigned -> {
@@ -115,7 +133,8 @@ final class Sightings {
                 return;
             }
             Map<Digest, List<Sighting>> byOrder = new LinkedHashMap<>();
-            news.forEach(it -> byOrder.computeIfAbsent(it.order, _ -> new ArrayList<>()).add(it.sighting));
+            news.forEach(it ->
+                    byOrder.computeIfAbsent(it.order, _ -> new ArrayList<>()).add(it.sighting));
             List<Digest> proved = new ArrayList<>();
             byOrder.forEach((order, sightings) -> {
                 long beforeNs = provedNs(order);
@@ -143,7 +162,9 @@ final class Sightings {
 
     private List<Seen> earliest(List<Digest> orders) {
         return orders.stream()
-                .map(order -> new Seen(order, of(order).stream().limit(self.cluster().overlap()).toList()))
+                .map(order -> new Seen(
+                        order,
+                        of(order).stream().limit(self.cluster().overlap()).toList()))
                 .toList();
     }
 
@@ -184,7 +205,9 @@ final class Sightings {
 
     /** The earliest first. */
     private List<Sighting> of(Digest order) {
-        return Optional.ofNullable(ofHeld.getOrDefault(order, ofOthers.get(order))).map(Seen::by).orElse(List.of());
+        return Optional.ofNullable(ofHeld.getOrDefault(order, ofOthers.get(order)))
+                .map(Seen::by)
+                .orElse(List.of());
     }
 
     private long timeOf(int validator, Digest order) {

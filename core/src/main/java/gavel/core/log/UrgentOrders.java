@@ -5,6 +5,7 @@ import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.core.host.Timer;
+import gavel.core.message.LogMessage;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Auction;
@@ -19,6 +20,7 @@ import gavel.protocol.market.Capacity;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -125,6 +127,24 @@ final class UrgentOrders {
         }
     }
 
+    /** For this validator's next machine, in an order that a restart keeps. */
+    Stream<Bequest.Item> bequest() {
+        return stored.stream()
+                .sorted(Comparator.<Held, byte[]>comparing(it -> STORED.key(placeOf(it.order)), Arrays::compare))
+                .map(it -> new Bequest.Item(new Body(List.of(it.order)), Optional.of(sightings.all(it.subject))));
+    }
+
+    /** Its last machine may have promised to hold it, so it needs no place. */
+    void inherit(Verified<Order> verified, LogMessage.Seen seen) {
+        Order order = verified.command();
+        if (stored.stream().noneMatch(it -> it.order.equals(order))) {
+            keep(held(verified, order));
+            STORED.put(store, order, placeOf(order));
+        }
+        sightings.inherit(seen);
+        dropSpent();
+    }
+
     /** One cancellation ends an auction and one revocation a key, so others of their kind must never take their place. */
     private static boolean sharePlaces(Held one, Held other) {
         boolean isFinal = one.order.instruction() instanceof Instruction.Cancel || revokesKey(one.order);
@@ -222,13 +242,17 @@ final class UrgentOrders {
         return isPostdated(order)
                 || isOverdue(order)
                 || held.stream()
-                        .anyMatch(it -> isOverdue(it.order) && overtakes(body, topicOf(body), it.order, it.topic) && !givesWay(it, body));
+                        .anyMatch(it -> isOverdue(it.order)
+                                && overtakes(body, topicOf(body), it.order, it.topic)
+                                && !givesWay(it, body));
     }
 
     /** An overdue order waits for a cut, and that cut for any order whose age is proved. So such a one may overtake it. */
     private boolean givesWay(Held it, Body body) {
         return isOverdue(it.order)
-                && body.order().filter(other -> isLateAt(other, host.wallNs()) && !isOverdue(other)).isPresent();
+                && body.order()
+                        .filter(other -> isLateAt(other, host.wallNs()) && !isOverdue(other))
+                        .isPresent();
     }
 
     /** Whether this process had it in time, and a quorum has yet to say who else did. */

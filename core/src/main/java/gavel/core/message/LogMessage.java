@@ -190,6 +190,24 @@ public sealed interface LogMessage extends Message {
         }
     }
 
+    /** From a machine to the running one that it takes over from. */
+    @Tag(86)
+    record ClaimBequest(int index) implements LogMessage {}
+
+    /**
+     * One of so many held orders and proposed blocks, if there is one at that index.
+     *
+     * @param seen present for a held order
+     */
+    @Tag(87)
+    record Bequeathed(long height, int index, int count, Optional<Body> body, Optional<Seen> seen)
+            implements LogMessage {
+        @Override
+        public boolean bulk() {
+            return body.isPresent();
+        }
+    }
+
     private static boolean large(Body body) {
         return body.commands().stream().anyMatch(LogMessage::large);
     }

@@ -19,6 +19,7 @@ public final class Copying {
                 || message instanceof LogMessage.FetchBlocks
                 || message instanceof LogMessage.FetchHistory
                 || message instanceof LogMessage.FetchPage
+                || message instanceof LogMessage.ClaimBequest
                 || message instanceof OpeningMessage.Want;
     }
 
@@ -28,6 +29,7 @@ public final class Copying {
                 || message instanceof LogMessage.Blocks
                 || message instanceof LogMessage.OfferSnapshot
                 || message instanceof LogMessage.SnapshotPage
+                || message instanceof LogMessage.Bequeathed
                 || message instanceof OpeningMessage.Whole;
     }
 }

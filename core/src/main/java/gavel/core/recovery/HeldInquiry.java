@@ -11,6 +11,8 @@ import gavel.protocol.lane.BatchId;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Shows that a promised batch has no certificate with a vote from this validator's earlier boots, so that it is not owed.
@@ -47,22 +49,32 @@ public final class HeldInquiry {
         }
     }
 
-    /** A disk that was empty and has yet to be filled may have held them, so it says nothing. */
-    public void onQuestion(int sender, AskHeld ask) {
+    /**
+     * A disk that was empty and has yet to be filled may have held them, so it says nothing. One that still copies a running
+     * machine leaves out whatever that one may hold.
+     *
+     * @param inheritance this process's in that auction, if it has a run of it
+     */
+    public void onQuestion(int sender, AskHeld ask, Optional<Inheritance> inheritance) {
+        Optional<Predicate<BatchId>> formers = recovery.isCopyingFormer()
+                ? inheritance.filter(it -> self.active() && it.isRefilled()).map(it -> it::isFormersOwn)
+                : Optional.of(_ -> false);
         if (recovery.refilling()
-                || recovery.isCopyingFormer()
+                || formers.isEmpty()
                 || answering.get(sender)
                 || ask.batches().size() > MAX_BATCHES
                 || !recovery.registers(sender, ask.boot())) {
             return;
         }
         answering.set(sender);
+        List<BatchId> doubted =
+                ask.batches().stream().filter(formers.get().negate()).toList();
         LaneStore disk = new LaneStore(self.store(), ask.auction());
         self.store()
                 .afterSync(() -> self.host()
                         .work(
                                 Host.Priority.BACKGROUND,
-                                () -> ask.batches().stream()
+                                () -> doubted.stream()
                                         .filter(batch -> disk.batch(batch).isEmpty()
                                                 && disk.spare(batch).isEmpty())
                                         .toList(),

@@ -185,9 +185,18 @@ public final class Recovery {
         return succession.isUnderWay();
     }
 
-    /** Whether a running machine may hold what this one has yet to copy. This one does not count as faulty, so it must tell no peer what it lacks. */
+    /** Whether a running machine may hold what this one has yet to copy. This one does not count as faulty, so what it tells peers must cover that. */
     public boolean isCopyingFormer() {
         return succession.waitsForFormer();
+    }
+
+    public boolean lacksFormersMemory() {
+        return succession.lacksFormersMemory();
+    }
+
+    /** Whether a living peer knows of a later start of this validator, so that its votes and this one's count in no certificate together. */
+    public boolean isOutvoted() {
+        return knowLaterStart.stream().anyMatch(self.liveness()::alive);
     }
 
     public Optional<Address> awaitedFormer() {
@@ -334,7 +343,7 @@ public final class Recovery {
     }
 
     /** One that can get its old machine's memory does not answer without it. */
-    private boolean answersPeers() {
+    public boolean answersPeers() {
         return runsHere() && !succession.mayMove() && !succession.lacksFormersMemory();
     }
 

@@ -12,6 +12,7 @@ import gavel.core.message.HoldingsMessage.LastTips;
 import gavel.core.message.LaneMessage;
 import gavel.core.repair.CancelledLanes;
 import gavel.protocol.Cluster;
+import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -153,7 +154,14 @@ public final class CancelledAuctions {
         }
     }
 
-    public void onAsk(int sender, Digest auction) {
+    /** @param forFormer whether the answer must cover a running machine that this one has yet to copy */
+    public void onAsk(int sender, Digest auction, boolean forFormer) {
+        Optional<CancelledCopy> copy = work(auction).map(work -> work.copy).filter(_ -> forFormer);
+        if (forFormer
+                && (!self.active() || copy.filter(it -> !it.hasFormersTips()).isPresent())) {
+            return;
+        }
+        List<BatchCertificate> heardOf = copy.map(CancelledCopy::certified).orElse(List.of());
         // A machine that has handed over follows the log no more, and its disk is final.
         if (serving.get(sender)
                 || (sender != self.validator()
@@ -174,7 +182,7 @@ public final class CancelledAuctions {
                                                 self.store(),
                                                 auction,
                                                 Archived.Part.BIDS,
-                                                () -> CancelledLanes.tips(cluster, disk))
+                                                () -> CancelledLanes.tips(cluster, disk, heardOf))
                                         .orElseGet(() -> new LastTips(auction, Optional.empty(), List.of())),
                                 tips -> {
                                     serving.clear(sender);

@@ -51,6 +51,14 @@ final class CancelledCopy {
         return self.needsFormer() && !told.get(self.validator()) && !archivedBy.get(self.validator());
     }
 
+    boolean hasFormersTips() {
+        return told.get(self.validator());
+    }
+
+    List<BatchCertificate> certified() {
+        return List.copyOf(certified);
+    }
+
     /** For how many of those the disk has every batch. */
     int copiedFrom() {
         return copiedFrom;

@@ -79,13 +79,15 @@ public final class CancelledLanes {
     }
 
     /** What the disk has at the top of each lane. For any thread. */
-    public static LastTips tips(Cluster cluster, LaneStore disk) {
+    public static LastTips tips(Cluster cluster, LaneStore disk, List<BatchCertificate> heardOf) {
         List<Promise> withBids = new ArrayList<>();
-        CertificateBundle certificates = highest(stored(cluster, disk, batch -> {
+        List<BatchCertificate> known = stored(cluster, disk, batch -> {
             if (batch.entries().count() > 0) {
                 withBids.add(batch.promise());
             }
-        }));
+        });
+        known.addAll(heardOf);
+        CertificateBundle certificates = highest(known);
         return new LastTips(
                 disk.auction(), Optional.of(certificates), above(certificates.certificates(cluster), withBids));
     }

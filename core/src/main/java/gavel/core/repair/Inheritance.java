@@ -130,6 +130,11 @@ public final class Inheritance {
         repair.fetchAll();
     }
 
+    /** Whether the running machine before this one has promised this batch, above its tips. */
+    public boolean isFormersOwn(BatchId batch) {
+        return formersOwn.contains(batch);
+    }
+
     /** Whether every batch under the inherited tips is held, or is past the cut. */
     public boolean isRefilled() {
         return replica.lanes().stream()

@@ -4,11 +4,9 @@ import static gavel.core.log.Market.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import gavel.core.host.Peer;
-import gavel.wire.Domain;
-import gavel.wire.Digest;
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
@@ -18,6 +16,8 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.log.Body;
 import gavel.protocol.log.Phase;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -319,7 +319,8 @@ class HeldBarsTest {
 
     @Test
     @ExpectedToFail(
-            value = "holders that were apart cannot prove an order's age if some of them then deny it and others are gone",
+            value =
+                    "holders that were apart cannot prove an order's age if some of them then deny it and others are gone",
             withExceptions = AssertionError.class)
     void norCanAHolderThatLiesLoseIt() {
         List<KeyStatus> statuses;
@@ -356,10 +357,13 @@ class HeldBarsTest {
         net.runMs(11_000);
         Digest signed = new Domain("order-sighting").hash(market.cluster.id(), inTime.subject(), 0L);
         List<LogMessage.Sighting> sightings = IntStream.of(5, 6, 7)
-                .mapToObj(it -> new LogMessage.Sighting(forges ? it : 7, 0, market.keys.identity(7).sign(signed)))
+                .mapToObj(it -> new LogMessage.Sighting(
+                        forges ? it : 7, 0, market.keys.identity(7).sign(signed)))
                 .toList();
-        net.logs().forEach(log -> log.onMessage(
-                new Peer(7, 0), new LogMessage.Sighted(List.of(new LogMessage.Seen(inTime.subject(), sightings)), true)));
+        net.logs()
+                .forEach(log -> log.onMessage(
+                        new Peer(7, 0),
+                        new LogMessage.Sighted(List.of(new LogMessage.Seen(inTime.subject(), sightings)), true)));
         net.log(7).submit(inTime);
         net.runMs(1000);
         assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
@@ -429,7 +433,10 @@ class HeldBarsTest {
         submitCuts();
         assertThat(net.msUntil(this::areCut)).isLessThan(30_000);
         assertThat(order(inTime))
-                .isEqualTo(aheadS < 0 ? missedBoth() : new Outcome.Barred(false, List.of(market.id("day"), market.id("twin")), List.of()));
+                .isEqualTo(
+                        aheadS < 0
+                                ? missedBoth()
+                                : new Outcome.Barred(false, List.of(market.id("day"), market.id("twin")), List.of()));
     }
 
     @Test

@@ -45,7 +45,8 @@ class TwoProcessesTest {
         assertThat(self.vote(Digest.ZERO).boots().of(1)).isEqualTo(1);
 
         Boot successors = Boot.sign(self.cluster(), 0, 1, 2, new Boot.Start(7, Optional.empty()), self.identity());
-        new HeldInquiry(self, recovery).onQuestion(21, new AskHeld(successors, Digest.ZERO, List.of()));
+        new HeldInquiry(self, recovery)
+                .onQuestion(21, new AskHeld(successors, Digest.ZERO, List.of()), Optional.empty());
 
         assertThat(self.vote(Digest.ZERO).boots().of(1)).isLessThan(2);
     }
@@ -71,6 +72,28 @@ class TwoProcessesTest {
         tell.accept(9, later);
         assertThat(self.active()).isFalse();
         assertThat(recovery.superseded()).isTrue();
+    }
+
+    /** The copy was stopped before it had reached enough peers to retire this one. */
+    @Test
+    void aProcessSaysThatItIsOutvotedWhileALivingPeerKnowsOfALaterStart() {
+        Recovery.genesis(host);
+        host.runMs(0);
+        Recovery recovery = start();
+        answer(recovery);
+        answer(recovery);
+        BiConsumer<Integer, Integer> tell = (peer, signer) -> {
+            Boot later = Boot.sign(self.cluster(), 0, 1, 2, new Boot.Start(7, Optional.empty()), ALL.identity(signer));
+            self.liveness().heard(peer);
+            recovery.onMessage(peer, Address.LISTED, new Tell(Digest.ZERO, false, List.of(later), Optional.empty()));
+        };
+
+        tell.accept(2, 2);
+        assertThat(recovery.isOutvoted()).isFalse();
+        tell.accept(3, 1);
+        assertThat(recovery.isOutvoted()).isTrue();
+        host.runMs(10_000);
+        assertThat(recovery.isOutvoted()).isFalse();
     }
 
     @Test
@@ -153,7 +176,8 @@ class TwoProcessesTest {
         recovery.refilled();
         Boot peers = Boot.sign(self.cluster(), 0, 21, 1, new Boot.Start(7, Optional.empty()), ALL.identity(21));
         Runnable ask = () -> {
-            new HeldInquiry(self, recovery).onQuestion(21, new AskHeld(peers, Digest.ZERO, List.of()));
+            new HeldInquiry(self, recovery)
+                    .onQuestion(21, new AskHeld(peers, Digest.ZERO, List.of()), Optional.empty());
             recovery.onMessage(1, move(3, "next").address(), new Ask(Digest.ZERO, Optional.empty(), Optional.empty()));
             host.runMs(0);
         };

@@ -50,7 +50,6 @@ final class ExchangeRoutes {
                     request.on(
                             backend.orders(),
                             () -> Backend.change(() -> backend.validator()
-                                    .log()
                                     .hold(order, holds -> request.reply(new Replies.Holding(holds)))));
                 }));
     }

@@ -94,7 +94,7 @@ public record Health(
                 self.validator(),
                 self.shard(),
                 self.active(),
-                Optional.of(validator.superseded()),
+                Optional.of(validator.superseded() || validator.outvoted()),
                 validator.awaitedFormer().map(Address::toString),
                 validator.refilling(),
                 validator.sealedEarly(self.validator()).map(Listing::name),

@@ -113,10 +113,14 @@ final class LogWatch {
                 case COMMIT -> count(voted);
             }
         }
-        if (message instanceof LogMessage.Sighted sighted && !liars.contains(from.peer().validator())) {
-            sighted.orders().forEach(seen -> seen.by().stream()
-                    .filter(it -> !liars.contains(it.validator()))
-                    .forEach(it -> sightedNs.computeIfAbsent(seen.order(), _ -> new HashMap<>()).merge(it.validator(), it.atNs(), Math::min)));
+        if (message instanceof LogMessage.Sighted sighted
+                && !liars.contains(from.peer().validator())) {
+            sighted.orders()
+                    .forEach(seen -> seen.by().stream()
+                            .filter(it -> !liars.contains(it.validator()))
+                            .forEach(it -> sightedNs
+                                    .computeIfAbsent(seen.order(), _ -> new HashMap<>())
+                                    .merge(it.validator(), it.atNs(), Math::min)));
         }
         Records.find(message, Body.class).forEach(body -> bodies.putIfAbsent(body.digest(), body));
         Records.find(message, Commit.class).forEach(this::learn);
@@ -234,8 +238,10 @@ final class LogWatch {
                     .filter(timeNs -> timeNs <= closeNs + 10 * Agenda.SECOND)
                     .count();
             Invariant.BARS_ARE_NOT_BACKDATED.require(
-                    inTime >= cluster.quorum() - liars.size() || sighted >= Math.max(1, cluster.overlap() - liars.size()),
-                    () -> "%s voids bids with %d honest votes and %d sightings in time".formatted(order.instruction(), inTime, sighted));
+                    inTime >= cluster.quorum() - liars.size()
+                            || sighted >= Math.max(1, cluster.overlap() - liars.size()),
+                    () -> "%s voids bids with %d honest votes and %d sightings in time"
+                            .formatted(order.instruction(), inTime, sighted));
         });
     }
 
