@@ -1,10 +1,13 @@
 package gavel.protocol.file;
 
+import java.io.ByteArrayOutputStream;
 import java.io.Console;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +20,9 @@ public final class Passphrases {
     /** For a Java program. It goes before the variable. */
     public static final String PROPERTY = "gavel.passphraseFile";
 
+    /** For a JVM that this one starts, which then reads what {@link #handTo} writes. */
+    private static final String FROM_PARENT = "<parent>";
+
     /** The file may be a pipe, which gives its line once. */
     private static final Map<String, String> BY_FILE = new ConcurrentHashMap<>();
 
@@ -26,7 +32,35 @@ public final class Passphrases {
     public static Optional<String> given() {
         return Optional.ofNullable(System.getProperty(PROPERTY, System.getenv(VARIABLE)))
                 .filter(file -> !file.isEmpty())
-                .map(file -> BY_FILE.computeIfAbsent(file, _ -> in(Path.of(file))));
+                .map(file -> BY_FILE.computeIfAbsent(
+                        file, _ -> file.equals(FROM_PARENT) ? fromParent() : in(Path.of(file))));
+    }
+
+    /** The flags with which a JVM that this one starts takes its passphrase from {@link #handTo}, since a pipe cannot be read again. */
+    public static List<String> flagsOfAChild() {
+        return List.of("-D" + PROPERTY + "=" + given().map(_ -> FROM_PARENT).orElse(""));
+    }
+
+    /** It is the first line of the child's input. */
+    public static void handTo(Process child) throws IOException {
+        Optional<String> passphrase = given();
+        if (passphrase.isPresent()) {
+            child.getOutputStream().write((passphrase.get() + "\n").getBytes(StandardCharsets.UTF_8));
+            child.getOutputStream().flush();
+        }
+    }
+
+    /** It leaves the rest of the input unread. */
+    private static String fromParent() {
+        try {
+            ByteArrayOutputStream line = new ByteArrayOutputStream();
+            for (int next = System.in.read(); next >= 0 && next != '\n'; next = System.in.read()) {
+                line.write(next);
+            }
+            return line.toString(StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Its first line. */

@@ -5,6 +5,7 @@ import gavel.node.Jvm;
 import gavel.node.NodeConfig;
 import gavel.node.SpareConfig;
 import gavel.node.store.DataFolder;
+import gavel.protocol.file.Passphrases;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -72,11 +73,14 @@ public record ProcessFolder(Peer peer, Path dir) {
 
     static Process spawn(List<String> jvmFlags, List<String> mainAndArguments, Path log) throws IOException {
         List<String> command = Jvm.validatorCommand(jvmFlags);
+        command.addAll(Passphrases.flagsOfAChild());
         command.addAll(mainAndArguments);
-        return new ProcessBuilder(command)
+        Process child = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                 .start();
+        Passphrases.handTo(child);
+        return child;
     }
 
     /** An error that shows why the process stopped. */

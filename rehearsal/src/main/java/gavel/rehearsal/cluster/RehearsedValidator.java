@@ -13,6 +13,7 @@ import gavel.node.keys.KeyFolder;
 import gavel.node.spare.Spare;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Passphrases;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.lies.Liar;
 import gavel.rehearsal.lies.Lie;
@@ -62,6 +63,8 @@ public final class RehearsedValidator {
     }
 
     private void run(Mode mode, int validator, Path file, Path roster) throws Exception {
+        // It comes ahead of the supervisor's orders.
+        var _ = Passphrases.given();
         BufferedReader supervisor = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         obey(supervisor);
         Thread.ofPlatform().name("supervisor").daemon().start(() -> {
