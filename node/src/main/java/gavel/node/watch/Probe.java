@@ -126,8 +126,9 @@ public sealed interface Probe {
                 ? listed
                 : moves(cluster, peer.shard())
                         .of(peer.validator(), peer.shard())
-                        .flatMap(move -> health(
-                                cluster, peer, move.address().in(cluster.roster(), peer.validator(), peer.shard())));
+                        .map(move -> health(
+                                cluster, peer, move.address().in(cluster.roster(), peer.validator(), peer.shard())))
+                        .orElse(listed);
     }
 
     /** The same from one machine, whether or not it runs the process now. */
