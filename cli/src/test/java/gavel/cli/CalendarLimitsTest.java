@@ -24,21 +24,34 @@ class CalendarLimitsTest extends Market {
     Path own;
 
     @Test
-    @ExpectedToFail(value = "a file counts as whole once it has rested for 3 s", withExceptions = AssertionError.class)
     void aFileWhoseCopyingHasStalledIsNotListed() throws IOException {
-        name = "stalled";
         OffsetDateTime closeAt = inHours(2);
-        Path file = Files.writeString(
-                own.resolve(closeAt.toLocalDate() + ".csv"), "lot,quantity,reserve\nnorth,100,12.50\nsouth,100,1");
-        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(10)));
-
-        assertThat(round(closeAt).err()).doesNotContain("Listed");
+        assertThat(roundWith(closeAt, "lot,quantity,reserve\nnorth,100,12.50\nsouth,100,1"))
+                .contains("may be cut short")
+                .doesNotContain("Listed");
+        assertThat(roundWith(closeAt, "lot,quantity,reserve\nnorth,100,12.50\nsouth,100,12.50\n"))
+                .contains("Listed");
+        ok("exchange cancel %s --reason Done", closeAt.toLocalDate());
     }
 
     @Test
     @ExpectedToFail(
-            value = "one copy at a time publishes, under a lock that a paused process keeps",
+            value = "it has the same bytes as a whole file with fewer lots",
             withExceptions = AssertionError.class)
+    void norIsOneThatStalledBetweenTwoRows() throws IOException {
+        weather.advanceClocks(Duration.ofDays(5));
+        assertThat(roundWith(inHours(2), "lot,quantity,reserve\nnorth,100,12.50\n"))
+                .doesNotContain("Listed");
+    }
+
+    private String roundWith(OffsetDateTime closeAt, String lots) throws IOException {
+        name = "stalled";
+        Path file = Files.writeString(own.resolve(closeAt.toLocalDate() + ".csv"), lots);
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(10)));
+        return round(closeAt).err();
+    }
+
+    @Test
     void aPausedCopyDoesNotKeepTheOtherFromPublishing() throws IOException {
         name = "held";
         OffsetDateTime closeAt = inHours(-48);

@@ -76,19 +76,48 @@ class OfferedTermsTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(value = "revisions are remembered beside one key", withExceptions = AssertionError.class)
     void norDoesItOnAnotherMachine() throws IOException {
         name = "elsewhere";
         Path copy = Files.copy(
                 cluster.folder().exchangeKeyFile(),
                 Files.createDirectory(folder.resolve("laptop")).resolve("exchange.key"));
-        if (run(LIST, offer(3, 20), name).exit() != 0) {
-            throw new IllegalStateException("it was not listed");
-        }
+        Path terms = file("terms", "border,reserve\n*,1\n");
+        ok(LIST, offer(1, 100), name);
+        ok("exchange amend elsewhere %s --key %s", offer(1, 100), copy);
+        ok("exchange amend elsewhere %s", offer(3, 20));
 
-        assertThat(run("exchange amend elsewhere %s --key %s", offer(2, 80), copy)
-                        .out())
-                .doesNotContain("80 MW");
+        assertThat(refused("exchange amend elsewhere %s --key %s", offer(2, 80), copy))
+                .contains("--newer");
+        assertThat(refused(POSTPONE + " --terms %s --key %s", offer(2, 80), name, terms, copy))
+                .contains("--newer");
+        assertThat(ok("auction lots --csv")).contains(",20,");
+
+        ok("exchange amend elsewhere %s --key %s --newer", offer(4, 30), copy);
+        ok("exchange amend elsewhere %s --key %s", offer(5, 40), copy);
+        assertThat(refused("exchange amend elsewhere %s", offer(4, 30))).contains("--newer");
+        assertThat(ok("auction lots --csv")).contains(",40,");
+    }
+
+    @Test
+    void whatARevisionDropsIsNotSold() throws IOException {
+        name = "dropped";
+        String one = Files.readString(offer(1, 100));
+        String series = one.substring(one.indexOf("<TimeSeries>"), one.indexOf("</TimeSeries>")) + "</TimeSeries>";
+        String back = series.replace("in_Domain", "swap")
+                .replace("out_Domain", "in_Domain")
+                .replace("swap", "out_Domain");
+        Path both = Files.writeString(folder.resolve("both.xml"), one.replace(series, series + back));
+        ok(LIST, both, name);
+
+        Path other = Files.writeString(folder.resolve("other.xml"), one.replaceFirst("<mRID>", "<mRID>other"));
+        Ran partial = run("exchange amend dropped %s", other);
+        assertThat(partial.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(partial.err()).contains("leaves out 1 lot");
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(ok("exchange amend dropped %s", offer(2, 70))).contains("2 lots", "70 MW");
+        }
+        assertThat(ok("auction lots --csv")).contains(",70,").doesNotContain(",100,");
     }
 
     @Test

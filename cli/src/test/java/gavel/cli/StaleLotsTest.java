@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file of lots that was made for another day. */
 class StaleLotsTest {
@@ -63,7 +62,6 @@ class StaleLotsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the listings of the last 62 days are read", withExceptions = AssertionError.class)
     void nextYearIsNotSoldAgainAQuarterLater() {
         Path year = lots("A", day.plusYears(1) + "T00:00Z", 365 * 24 * 60, "DE>FR");
         venue.ok("exchange", "list", year, "--name", "first", "--close", "+1h");

@@ -11,6 +11,7 @@ import gavel.client.exchange.Imports;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Presence;
+import gavel.protocol.file.SavedText;
 import gavel.protocol.ledger.Stage;
 import gavel.sheet.Sheet;
 import java.io.IOException;
@@ -108,6 +109,11 @@ final class Lister {
                 log.trouble(day.name(), "not listed, since it has several files. Keep one of " + files);
             } else if (!comesToRest(files.getFirst())) {
                 log.trouble(day.name(), "not listed yet, since " + files.getFirst() + " is still being written");
+            } else if (endsInARow(files.getFirst())) {
+                log.trouble(
+                        day.name(),
+                        "not listed yet, since " + files.getFirst()
+                                + " may be cut short. If it is whole, end its last row with a line break");
             } else {
                 return list(day, files.getFirst());
             }
@@ -157,6 +163,15 @@ final class Lister {
         return Files.getLastModifiedTime(file).equals(modified);
     }
 
+    /** A copy that has stalled would give its last lot a smaller number. A workbook or a document does not read unless it is whole. */
+    private static boolean endsInARow(Path file) throws IOException {
+        if (!file.toString().endsWith(".csv")) {
+            return false;
+        }
+        String text = SavedText.decode(Sheet.content(file));
+        return !text.endsWith("\n") && !text.endsWith("\r");
+    }
+
     /** A correction that comes after the listing must not go unnoticed, or capacity that is gone would be sold. */
     private boolean isUnheeded(Path file, AuctionInfo open) {
         try {
@@ -187,7 +202,7 @@ final class Lister {
         try {
             byte[] content = Sheet.content(file);
             List<Imports.Offered> rows = Sheet.isXml(content)
-                    ? documents.read(file, content, open.name()).lots(List.of())
+                    ? documents.read(file, content, open.name()).document().lots(List.of())
                     : Imports.LOTS.read(file.toString(), content).rows();
             offered = megawatts(rows.stream().map(Imports.Offered::lot).toList());
         } catch (IllegalArgumentException | UncheckedIOException _) {

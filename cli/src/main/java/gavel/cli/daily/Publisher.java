@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class Publisher {
     private static final String SETTLEMENT = "settlement";
     private static final String DOCUMENTS = "documents";
-    private static final String EVIDENCE = "evidence";
 
     private static final Duration LEAST_PAUSE = Duration.ofSeconds(5);
     private static final Duration MOST_PAUSE = Duration.ofMinutes(5);
@@ -123,16 +122,15 @@ final class Publisher {
         return jobs;
     }
 
-    /** Traders wait for their awards, so those of every auction come before any audit. */
+    /** Traders wait for their awards, so those of every auction come before any audit, and wait for no other copy. */
     void work(List<Job> jobs) {
         try {
+            Set<Job> published = new HashSet<>(jobs.stream()
+                    .filter(job -> !shelf.isDone(job.name()) && publish(job))
+                    .toList());
             shelf.alone(() -> {
-                List<Job> left =
-                        jobs.stream().filter(job -> !shelf.isDone(job.name())).toList();
-                Set<Job> published =
-                        new HashSet<>(left.stream().filter(this::publish).toList());
-                for (Job job : left) {
-                    if (audit(job) && published.contains(job)) {
+                for (Job job : jobs) {
+                    if (!shelf.isDone(job.name()) && audit(job) && published.contains(job)) {
                         shelf.markDone(job.name(), job.auction().id());
                         log.tell(job.name(), "done");
                     }
@@ -198,7 +196,7 @@ final class Publisher {
         }
         return folder(
                         job,
-                        EVIDENCE,
+                        Shelf.EVIDENCE,
                         draft -> setup.keyboard()
                                 .giveWithKey("audit export", job.auction().id(), "--out=" + draft)
                                 .orThrow())
@@ -207,7 +205,12 @@ final class Publisher {
 
     private void judge(Job job) throws IOException {
         Keyboard.Answer answer = setup.keyboard()
-                .give("audit", shelf.at(EVIDENCE, job.name()), "--chain=" + shelf.chain(), "--json", setup.audit());
+                .give(
+                        "audit",
+                        shelf.at(Shelf.EVIDENCE, job.name()),
+                        "--chain=" + shelf.chain(),
+                        "--json",
+                        setup.audit());
         boolean passed = answer.exit() == Exit.OK.code();
         Path report = report(job, passed ? "passed" : "failed");
         if (passed) {

@@ -27,6 +27,7 @@ import org.apache.commons.io.FileUtils;
 /** The output folder. What is published there appears whole, by one rename, and is never replaced. */
 final class Shelf {
     static final String PUBLIC = "public";
+    static final String EVIDENCE = "evidence";
     static final String AUDITS = "audits";
 
     private static final int TAG_DIGITS = 12;
@@ -87,6 +88,7 @@ final class Shelf {
     }
 
     void markDone(String name, Digest auction) {
+        FileUtils.deleteQuietly(unpublished(name).toFile());
         DurableFiles.write(at("done", name), (auction + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
@@ -111,7 +113,7 @@ final class Shelf {
         return at("done", ".before-" + tag(cluster.id()));
     }
 
-    /** Runs the work, unless another copy is at its own. The lock ends with the process. */
+    /** Runs the audits, unless another copy is at them, since each adds to the chain. The lock ends with the process. */
     void alone(Runnable work) throws IOException {
         DurableFiles.createFolder(root);
         try (FileChannel lock =
@@ -125,10 +127,14 @@ final class Shelf {
         }
     }
 
-    /** Only while {@link #alone}. Whatever is not {@link #PUBLIC} is for the folder's owner alone. */
+    /**
+     * Whatever is not {@link #PUBLIC} is for the folder's owner alone. {@link #EVIDENCE} is only written while {@link #alone}. Any
+     * copy may write the rest at any time, and the first to finish wins.
+     */
     void publish(String kind, String name, Work work) throws IOException {
-        Files.createDirectories(drafts());
-        Path draft = Files.createTempDirectory(drafts(), kind);
+        Path drafts = kind.equals(EVIDENCE) ? drafts() : unpublished(name);
+        DurableFiles.createFolder(root);
+        Path draft = Files.createTempDirectory(Files.createDirectories(drafts), kind);
         try {
             work.fill(draft);
             try (Stream<Path> all = Files.walk(draft)) {
@@ -137,11 +143,23 @@ final class Shelf {
             }
             Path folder = root.resolve(kind);
             DurableFiles.createFolder(folder);
-            Files.move(draft, at(kind, name), StandardCopyOption.ATOMIC_MOVE);
+            // Once it is done, its folders may have been moved away, and some of this draft deleted.
+            if (!isDone(name)) {
+                Files.move(draft, at(kind, name), StandardCopyOption.ATOMIC_MOVE);
+            }
             DurableFiles.syncFolder(folder);
+        } catch (IOException | RuntimeException e) {
+            if (!Presence.exists(at(kind, name)) && !isDone(name)) {
+                throw e;
+            }
         } finally {
             FileUtils.deleteQuietly(draft.toFile());
         }
+    }
+
+    /** A paused copy may still write here, so what a killed one has left stays until the auction is done. */
+    private Path unpublished(String name) {
+        return root.resolve(".unpublished").resolve(name);
     }
 
     private Path drafts() {

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.cli.CapacityFiles;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -108,6 +110,9 @@ final class AuctionOrders {
         List<Imports.Offered> forSale(Client client, Reader reader, String name, List<Imports.Offered> lots) {
             return lots;
         }
+
+        /** Throws if the document may be older than what it would replace. */
+        void requireNewer(Client client, String name, CapacityFiles.Read document) {}
 
         /** A document's terms where the option gives none. */
         abstract List<CapacityDocument.Terms> usualTerms();
@@ -204,7 +209,9 @@ final class AuctionOrders {
             if (Sheet.isXml(content(file))) {
                 List<CapacityDocument.Terms> rows =
                         terms.map(path -> rows(CapacityDocument.TERMS, path)).orElseGet(this::usualTerms);
-                CapacityDocument document = capacityDocument(client, file, name);
+                CapacityFiles.Read read = capacityDocument(client, file, name);
+                requireNewer(client, name, read);
+                CapacityDocument document = read.document();
                 document.unmatched(rows)
                         .forEach(border -> note("The terms' row for " + border + " matches no lot of the document."));
                 return document.lots(rows);
@@ -291,6 +298,21 @@ final class AuctionOrders {
                 description =
                         "The id of the auction to postpone. It is needed unless the name has had only one listing.")
         private @Nullable String meant;
+
+        @Mixin
+        private NewerOption newer;
+
+        /** The option that keeps amendments says which is newer only of the lots that have one. */
+        @Override
+        void requireNewer(Client client, String name, CapacityFiles.Read document) {
+            AuctionInfo latest = Futures.await(reader(client).auction(name));
+            Listing listing = Futures.await(client.reader().listing(latest.id()));
+            newer.objection(document, listing.lots(latest.capacity()))
+                    .filter(_ -> !relist && !(keepsAmendments && document.follows(listing.lots())))
+                    .ifPresent(why -> {
+                        throw refusal(client, why);
+                    });
+        }
 
         /** A forgotten option must not change the market under traders who place their bids again. */
         @Override

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.cli.CapacityFiles;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -57,12 +58,15 @@ final class CapacityOrders {
         @Parameters(index = "1", paramLabel = "FILE", description = FILE)
         private Path file;
 
+        @Mixin
+        private NewerOption newer;
+
         @Override
         Exit give(Client client) {
-            Function<String, List<Imports.NewOffer>> rows = newOffers(client, file);
+            Optional<List<Imports.NewOffer>> table = tableOfOffers(file);
             Digest id = onlyListing(client, auction);
             Listing listing = Futures.await(client.reader().listing(id));
-            List<Capacity.Level> levels = levels(listing, rows.apply(listing.name()));
+            List<Capacity.Level> levels = levels(listing, table.orElseGet(() -> ofDocument(client, id, listing)));
             boolean inTime = changed(decided(
                     client.cluster(),
                     exchange(client).amend(id, levels),
@@ -103,6 +107,20 @@ final class CapacityOrders {
                             Words.count(done.lots().size(), "lot"),
                             listing.name(),
                             done.lots().stream().mapToLong(Offer::offeredMw).sum()));
+            Set<Integer> named = levels.stream().map(Capacity.Level::lot).collect(Collectors.toSet());
+            List<Listing.Lot> leftOut = IntStream.range(0, standing.size())
+                    .filter(lot -> table.isEmpty() && !named.contains(lot) && !now.isWithdrawn(lot))
+                    .mapToObj(standing::get)
+                    .filter(lot -> lot.isDivisible() && lot.offeredMw() > 0)
+                    .toList();
+            if (!leftOut.isEmpty()) {
+                throw new Failure(
+                        Exit.FAILED,
+                        "the document leaves out %s still on sale, first %s. If their capacity is gone, amend them to 0 MW"
+                                .formatted(
+                                        Words.count(leftOut.size(), "lot"),
+                                        Texts.quote(leftOut.getFirst().name())));
+            }
             List<Offer> unsold =
                     done.withdrawn().stream().filter(lot -> lot.offeredMw() > 0).toList();
             if (unsold.isEmpty()) {
@@ -113,6 +131,29 @@ final class CapacityOrders {
                             Words.count(unsold.size(), "withdrawn lot"),
                             Texts.quote(unsold.getFirst().lot())));
             return Exit.FAILED;
+        }
+
+        /** A revision takes the place of the whole document, so a lot that it has dropped offers nothing. */
+        private List<Imports.NewOffer> ofDocument(Client client, Digest id, Listing listing) {
+            CapacityFiles.Read document = capacityDocument(client, file, listing.name());
+            // In a deep outage nobody can say how it has been amended, and the order cannot wait.
+            List<Listing.Lot> present = listing.lots(Futures.await(reader(client)
+                    .auction(id.toString())
+                    .thenApply(AuctionInfo::capacity)
+                    .exceptionally(_ -> Capacity.AS_LISTED)));
+            newer.require(document, present);
+            List<Imports.NewOffer> rows = new ArrayList<>(rowsOf(document));
+            if (document.follows(present)) {
+                Set<String> kept = rows.stream().map(Imports.NewOffer::lot).collect(Collectors.toSet());
+                present.stream()
+                        .filter(lot -> lot.isDivisible() && !kept.contains(lot.name()))
+                        .forEach(lot -> rows.add(new Imports.NewOffer(lot.name(), 0)));
+                if (rows.size() > kept.size()) {
+                    note("This revision has dropped %s, which get 0 MW."
+                            .formatted(Words.count(rows.size() - kept.size(), "lot")));
+                }
+            }
+            return rows;
         }
     }
 
@@ -136,12 +177,23 @@ final class CapacityOrders {
         @Mixin
         private DraftOption draft;
 
+        @Mixin
+        private NewerOption newer;
+
         @Override
         Exit give(Client client) {
-            Function<String, List<Imports.NewOffer>> rows = newOffers(client, file);
+            Optional<List<Imports.NewOffer>> table = tableOfOffers(file);
             Digest id = settled(client);
             Listing listing = Futures.await(client.reader().listing(id));
-            return curtail(draft.giving(this, client), id, levels(listing, rows.apply(listing.name())));
+            List<Imports.NewOffer> rows = table.orElseGet(() -> {
+                CapacityFiles.Read document = capacityDocument(client, file, listing.name());
+                newer.require(
+                        document,
+                        listing.lots(Futures.await(client.reader().auction(id.toString()))
+                                .capacity()));
+                return rowsOf(document);
+            });
+            return curtail(draft.giving(this, client), id, levels(listing, rows));
         }
 
         /** A command's words name one auction for ever, so that no repeat can hit a later one of that name. */
@@ -196,6 +248,12 @@ final class CapacityOrders {
         };
         return order.map(cut -> giving.order(cut, changed -> answer.apply(order.filter(_ -> changed))))
                 .orElseGet(() -> answer.apply(order));
+    }
+
+    private static List<Imports.NewOffer> rowsOf(CapacityFiles.Read document) {
+        return document.lots().stream()
+                .map(lot -> new Imports.NewOffer(lot.name(), lot.offeredMw()))
+                .toList();
     }
 
     private static List<Capacity.Level> levels(Listing listing, List<Imports.NewOffer> rows) {

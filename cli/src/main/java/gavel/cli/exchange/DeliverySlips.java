@@ -26,6 +26,9 @@ final class DeliverySlips {
     /** Enough for last month's file, and it bounds the listings that are read. */
     private static final Duration LOOK_BACK = Duration.ofDays(62);
 
+    /** Deliveries that last so long after the close may have been offered at any time. Such auctions are few, so they read every listing. */
+    private static final Duration LONG_TERM = Duration.ofDays(7);
+
     /**
      * What a lot sells. Deliveries that only overlap differ, since a day's hours are always part of a month's and a year's.
      *
@@ -70,8 +73,12 @@ final class DeliverySlips {
     }
 
     private Optional<String> resale() {
+        Instant far = Times.instant(listing.closeNs()).plus(LONG_TERM);
+        boolean isLongTerm = sales.keySet().stream()
+                .anyMatch(sale ->
+                        sale.start().plus(Duration.ofMinutes(sale.minutes())).isAfter(far));
         return Futures.await(reader.auctions()).reversed().stream()
-                .filter(auction -> auction.closeNs() > listing.closeNs() - LOOK_BACK.toNanos())
+                .filter(auction -> isLongTerm || auction.closeNs() > listing.closeNs() - LOOK_BACK.toNanos())
                 .filter(auction -> auction.stage() != Stage.CANCELLED)
                 // This listing repeats that one, or takes its place.
                 .filter(auction -> auction.hasEnded() || !auction.name().equals(listing.name()))

@@ -10,7 +10,6 @@ import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.exchange.Imports;
-import gavel.client.iec.CapacityDocument;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.KeyFile;
@@ -63,18 +62,12 @@ abstract class ExchangeAction extends ClusterAction {
         return keyFile.resolveSibling(name);
     }
 
-    /** Reads a table at once, and a document of capacity once it is given the auction's name. */
-    final Function<String, List<Imports.NewOffer>> newOffers(Client client, Path file) {
-        if (Sheet.isXml(content(file))) {
-            return auction -> capacityDocument(client, file, auction).lots(List.of()).stream()
-                    .map(it -> new Imports.NewOffer(it.lot().name(), it.lot().offeredMw()))
-                    .toList();
-        }
-        List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
-        return _ -> rows;
+    /** Empty for a document of capacity, which can be read only with the auction's name. */
+    final Optional<List<Imports.NewOffer>> tableOfOffers(Path file) {
+        return Sheet.isXml(content(file)) ? Optional.empty() : Optional.of(rows(Imports.OFFERS, file));
     }
 
-    final CapacityDocument capacityDocument(Client client, Path file, String auction) {
+    final CapacityFiles.Read capacityDocument(Client client, Path file, String auction) {
         return new CapacityFiles(keyFile(), client.cluster().id(), this::note).read(file, content(file), auction);
     }
 

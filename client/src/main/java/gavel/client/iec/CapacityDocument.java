@@ -83,6 +83,40 @@ public final class CapacityDocument {
         }
     }
 
+    /** What a folder remembers of one document's revisions. */
+    public static final class History {
+        private final Revisions known;
+        private final Given given;
+
+        private History(Revisions known, Given given) {
+            this.known = known;
+            this.given = given;
+        }
+
+        /** Remembers what the present revision offers. */
+        public void add(List<Listing.Lot> lots) {
+            known.add(new Given(given.revision(), given.auction(), given.period(), hash(lots), Revisions.NO_BIDS)
+                    .fileName());
+        }
+
+        /** Whether this revision or an earlier one offers just these MW. */
+        public boolean has(List<Listing.Lot> lots) {
+            String offer = hash(lots);
+            return Revisions.in(known.files().stream())
+                    .anyMatch(it -> it.auction().equals(given.auction())
+                            && it.period().equals(given.period())
+                            && it.bids().equals(offer));
+        }
+
+        private static String hash(List<Listing.Lot> lots) {
+            return Revisions.hash(lots.stream()
+                    .filter(lot -> lot.isDivisible() && lot.offeredMw() > 0)
+                    .map(lot -> lot.name() + " " + lot.offeredMw())
+                    .sorted()
+                    .toArray(String[]::new));
+        }
+    }
+
     private record Offer(Flow flow, Product product) {}
 
     private final String source;
@@ -119,8 +153,8 @@ public final class CapacityDocument {
      * Throws if this folder has been given a later revision for this cluster and auction. Otherwise it remembers this one. It comes
      * before {@link #read}, since a revision that is refused, as a cancellation is, outdates the others all the same.
      */
-    public static void requireLatest(String source, byte[] file, String auction, Digest cluster, Path folder) {
-        Element.read(source, file, root -> {
+    public static History requireLatest(String source, byte[] file, String auction, Digest cluster, Path folder) {
+        return Element.read(source, file, root -> {
             Element document = ofCapacity(root);
             String sender = document.optional("sender_MarketParticipant.mRID")
                     .map(Element::text)
@@ -140,7 +174,7 @@ public final class CapacityDocument {
                         .formatted(given.revision(), latest));
             }
             known.add(given.fileName());
-            return given;
+            return new History(known, given);
         });
     }
 
