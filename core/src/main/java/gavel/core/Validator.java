@@ -159,7 +159,7 @@ public final class Validator {
 
     /** As {@link ControlLog#hold}, but only the machine that has all of this validator's promises makes another. */
     public void hold(Verified<Order> order, Consumer<Boolean> reply) {
-        boolean speaks = recovery.answersPeers();
+        boolean speaks = recovery.hasAllPromises();
         log.hold(order, holds -> reply.accept(holds && speaks));
     }
 
@@ -608,14 +608,12 @@ public final class Validator {
 
     private void activate() {
         if (recovery.lacksFormersMemory()) {
-            log.inheritOrders(this::beginVoting);
-        } else {
-            beginVoting();
+            log.inheritOrders(() -> {
+                recovery.inherited();
+                recovery.askAbout(Optional.empty(), memories -> adopt(memories, this::inheritAuctions));
+            });
+            return;
         }
-    }
-
-    private void beginVoting() {
-        recovery.inherited();
         self.store().afterSync(() -> {
             if (self.retired()) {
                 return;

@@ -57,6 +57,17 @@ class RunningReplacementsTest {
         assertThat(refillWithABareQuorum(2)).isTrue();
     }
 
+    /** Each needs the other's memory before it can vote. */
+    @Test
+    void twoThatMoveAtOnceWithABareQuorumBothComeToVote() {
+        stage.bid(7);
+        stage.machine(6).crash();
+        stage.machine(7).crash();
+        List<Machine> successors = List.of(stage.move(stage.machine(1)), stage.move(stage.machine(2)));
+        stage.run(10_000);
+        assertThat(successors).allMatch(it -> votes(it) && !core(it).refilling());
+    }
+
     /** Each needs the other's highest certificates before it can copy that auction. */
     @Test
     void alsoAfterACancellation() {

@@ -36,7 +36,10 @@ import java.util.random.RandomGenerator;
  *       swell an auction's past a message, and it then comes in parts, each from q-1 others.
  * </ol>
  *
- * It answers the same questions from others all along. A peer registers one start for each number, so two processes of a
+ * One that takes over from a running machine goes through the memories twice, the first time with that machine's word alone. It then
+ * has what a restart on that disk would have, and can answer a peer that has moved at the same time.
+ *
+ * <p>It answers the same questions from others all along. A peer registers one start for each number, so two processes of a
  * validator cannot both finish with the same one. A machine registers none unless the latest move names it.
  */
 public final class Recovery {
@@ -203,7 +206,7 @@ public final class Recovery {
         return succession.former().filter(_ -> succession.waitsForFormer());
     }
 
-    /** The peers' memories are on this disk. */
+    /** The running machine's memory is on this disk. */
     public void inherited() {
         succession.inherited();
     }
@@ -260,7 +263,7 @@ public final class Recovery {
         if (!runsIt || ask.boot().isEmpty()) {
             whereabouts.tell(asker, at);
         }
-        if ((!runsIt && ask.boot().isPresent()) || !(isOwn ? answersSuccessor(ask) : answersPeers())) {
+        if ((!runsIt && ask.boot().isPresent()) || !(isOwn ? answersSuccessor(ask) : answersPeer(ask))) {
             return;
         }
         answering.set(slot);
@@ -307,7 +310,7 @@ public final class Recovery {
             prepare();
         } else {
             replies.entrySet().removeIf(reply -> isOutlived(reply.getKey(), reply.getValue()));
-            if (isEnough()) {
+            if (succession.lacksFormersMemory() ? formersReply.isPresent() : isEnough()) {
                 finish();
             }
         }
@@ -342,8 +345,13 @@ public final class Recovery {
         }
     }
 
-    /** One that can get its old machine's memory does not answer without it. */
-    public boolean answersPeers() {
+    /** Which boots it knows is only a hint, since a peer that registers one is shown any rival. */
+    private boolean answersPeer(Ask ask) {
+        return ask.boot().isEmpty() ? runsHere() && !succession.mayMove() : hasAllPromises();
+    }
+
+    /** Whether it runs the process, and has its old machine's memory if that can be had. */
+    public boolean hasAllPromises() {
         return runsHere() && !succession.mayMove() && !succession.lacksFormersMemory();
     }
 
