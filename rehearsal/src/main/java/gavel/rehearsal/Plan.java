@@ -235,7 +235,7 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
         List<Peer> peers = cluster().processes(onHost).stream()
                 .filter(peer -> peer.shard() == 0)
                 .toList();
-        try (Supervisor supervisor = new Supervisor(cluster(), peers, JvmSizing.SMALLEST)) {
+        try (Supervisor supervisor = new Supervisor(cluster(), peers, JvmSizing.smallest())) {
             supervisor.holdCeremony();
         }
     }

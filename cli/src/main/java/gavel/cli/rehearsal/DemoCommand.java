@@ -72,7 +72,7 @@ public final class DemoCommand extends Action {
         try (ScratchFolder scratch = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")))) {
             ClusterFolder folder =
                     ClusterFolder.create(scratch.dir(), size.validators, size.threshold(), 1, Addresses.loopback());
-            try (Supervisor supervisor = new Supervisor(folder, folder.processes(_ -> true), JvmSizing.SMALLEST)) {
+            try (Supervisor supervisor = new Supervisor(folder, folder.processes(_ -> true), JvmSizing.smallest())) {
                 say("Starting " + size.validators + " validator processes, which make one key together...");
                 supervisor.start();
                 supervisor.await("the ceremony", () -> Presence.exists(folder.clusterFile()));

@@ -125,6 +125,22 @@ class PackageIT {
         assertThat(work.resolve("anna/key-1.json")).content().contains("gavel-encrypted");
     }
 
+    /** Its validators are other processes, which cannot read the pipe again. */
+    @Test
+    void soDoesTheDemo() throws Exception {
+        ProcessBuilder demo = launcher("demo --validators 4")
+                .redirectOutput(work.resolve("demo.log").toFile());
+        demo.environment().put("GAVEL_PASSPHRASE_FILE", "/dev/stdin");
+        started.add(demo.start());
+        try (var pipe = started.getLast().outputWriter()) {
+            pipe.write("a long passphrase\n");
+        }
+
+        assertThat(started.getLast().waitFor())
+                .as(Files.readString(work.resolve("demo.log")))
+                .isZero();
+    }
+
     private static List<String> anchors(Path page) throws IOException {
         return Files.readAllLines(page).stream()
                 .filter(line -> line.matches("#+ .*"))

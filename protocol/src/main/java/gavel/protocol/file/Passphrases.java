@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,7 +19,7 @@ public final class Passphrases {
     /** For a Java program. It goes before the variable. */
     public static final String PROPERTY = "gavel.passphraseFile";
 
-    /** For a JVM that this one starts, which then reads what {@link #handTo} writes. */
+    /** In place of a file, for a process that {@link #startWithGiven} starts. */
     private static final String FROM_PARENT = "<parent>";
 
     /** The file may be a pipe, which gives its line once. */
@@ -36,18 +35,16 @@ public final class Passphrases {
                         file, _ -> file.equals(FROM_PARENT) ? fromParent() : in(Path.of(file))));
     }
 
-    /** The flags with which a JVM that this one starts takes its passphrase from {@link #handTo}, since a pipe cannot be read again. */
-    public static List<String> flagsOfAChild() {
-        return List.of("-D" + PROPERTY + "=" + given().map(_ -> FROM_PARENT).orElse(""));
-    }
-
-    /** It is the first line of the child's input. */
-    public static void handTo(Process child) throws IOException {
+    /** Starts a Gavel process with this one's passphrase. That is the first line of its input, since a pipe cannot be read again. */
+    public static Process startWithGiven(ProcessBuilder builder) throws IOException {
         Optional<String> passphrase = given();
+        builder.environment().put(VARIABLE, passphrase.isPresent() ? FROM_PARENT : "");
+        Process child = builder.start();
         if (passphrase.isPresent()) {
             child.getOutputStream().write((passphrase.get() + "\n").getBytes(StandardCharsets.UTF_8));
             child.getOutputStream().flush();
         }
+        return child;
     }
 
     /** It leaves the rest of the input unread. */

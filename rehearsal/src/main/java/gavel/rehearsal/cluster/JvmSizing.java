@@ -1,22 +1,12 @@
 package gavel.rehearsal.cluster;
 
+import gavel.protocol.file.Passphrases;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** JVM flags that let many validators share this machine. */
 public final class JvmSizing {
-    /** For a ceremony or a handful of bids. With these, 21 validators fit in 3.5 GB. */
-    public static final List<String> SMALLEST = List.of(
-            "-Xmx64m",
-            "-XX:MaxNewSize=21m",
-            "-XX:-UseTransparentHugePages",
-            "-XX:-UseCompactObjectHeaders",
-            "-XX:ActiveProcessorCount=2",
-            "-XX:-UseG1GC",
-            "-XX:+UseSerialGC",
-            "-XX:TrimNativeHeapInterval=2000");
-
     private static final long BASE_HEAP_MB = 160;
     private static final long HEAP_BYTES_PER_BID = 1_500;
 
@@ -26,6 +16,19 @@ public final class JvmSizing {
     private static final Pattern HEAP_LIMIT = Pattern.compile("-Xmx(\\d{1,12})([kKmMgG]?)");
 
     private JvmSizing() {}
+
+    /** For a ceremony or a handful of bids. With these, 21 validators fit in 3.5 GB. Opening a key with a passphrase takes 64 MB more. */
+    public static List<String> smallest() {
+        return List.of(
+                Passphrases.given().isPresent() ? "-Xmx160m" : "-Xmx64m",
+                "-XX:MaxNewSize=21m",
+                "-XX:-UseTransparentHugePages",
+                "-XX:-UseCompactObjectHeaders",
+                "-XX:ActiveProcessorCount=2",
+                "-XX:-UseG1GC",
+                "-XX:+UseSerialGC",
+                "-XX:TrimNativeHeapInterval=2000");
+    }
 
     /** A process that is alone on its machine is left as users run it. */
     public static List<String> flags(int processes, long bidsPerProcess) {

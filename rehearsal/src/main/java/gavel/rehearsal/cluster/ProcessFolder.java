@@ -73,14 +73,10 @@ public record ProcessFolder(Peer peer, Path dir) {
 
     static Process spawn(List<String> jvmFlags, List<String> mainAndArguments, Path log) throws IOException {
         List<String> command = Jvm.validatorCommand(jvmFlags);
-        command.addAll(Passphrases.flagsOfAChild());
         command.addAll(mainAndArguments);
-        Process child = new ProcessBuilder(command)
+        return Passphrases.startWithGiven(new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-                .start();
-        Passphrases.handTo(child);
-        return child;
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())));
     }
 
     /** An error that shows why the process stopped. */

@@ -36,7 +36,7 @@ public record StandingCluster(ClusterFolder folder) {
             ClusterFolder folder =
                     ClusterFolder.create(dir, validators, threshold, shards, Addresses.loopbackKeptBy(dir));
             List<Peer> peers = folder.processes(_ -> true);
-            try (Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.SMALLEST)) {
+            try (Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.smallest())) {
                 supervisor.holdCeremony();
             }
             return new StandingCluster(folder);

@@ -6,6 +6,7 @@ import gavel.client.trader.Wish;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Json;
+import gavel.protocol.file.Passphrases;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Digest;
 import java.io.IOException;
@@ -84,8 +85,7 @@ final class Launcher {
         try {
             // Reading a pipe would take a platform thread from the other traders for as long as the command runs.
             Path output = Files.createTempFile(home, "output", "");
-            int code = builder.redirectOutput(output.toFile())
-                    .start()
+            int code = Passphrases.startWithGiven(builder.redirectOutput(output.toFile()))
                     .onExit()
                     .join()
                     .exitValue();

@@ -15,7 +15,7 @@ class SupervisorTest {
     void onlyAProcessThatDiedBeforeTheEndHasCrashed(@TempDir Path dir) throws IOException, InterruptedException {
         ClusterFolder folder = ClusterFolder.create(dir.resolve("cluster"), 3, 2, 1, Addresses.loopback());
         List<Peer> peers = folder.processes(_ -> true);
-        Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.SMALLEST);
+        Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.smallest());
         try (supervisor) {
             supervisor.start();
             SupervisedProcess first = supervisor.process(peers.getFirst());
