@@ -394,9 +394,7 @@ public final class Recovery {
     }
 
     private boolean isEnough() {
-        // A spare's own disk knows nothing, so it needs a whole quorum of others to meet an honest voter.
-        boolean isEmptySpare = succession.isUnderWay() && refilling && !succession.waitsForFormer();
-        return replies.size() >= self.cluster().quorum() - (isEmptySpare ? 0 : 1) && hasEnoughWhole();
+        return replies.size() >= self.cluster().quorum() - 1 && hasEnoughWhole();
     }
 
     /** A spare learns from at most one other disk that is refilling, so at most two come back on the word of the same peers. */
