@@ -61,3 +61,5 @@ So an order that would void bids is *overdue* from 10 s after their close, by ea
 Once that close has a cut, the order is logged, and does what it still can for later auctions. A lock needs eight honest votes, so liars can bring in only an order that eight honest validators prepared in time.
 
 Of the urgent orders that a validator holds the oldest goes first, but a change of lots goes ahead of its auction's cancellation.
+
+[Sightings](sightings.md) have since taken the place of the votes in time.

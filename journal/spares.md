@@ -155,3 +155,13 @@ With four lanes the day has fewer batches than with 21, and no 13 peers wait on 
 | a spare dials all 860 processes | That is 860 handshakes on one cold core. Gossip through the shard and the tree takes a few hops, and only when something has moved. |
 | clients ask for moves when a dial fails | It adds requests to a rush with 7 validators down, when nothing has moved, and a dial to a vanished machine fails only after 5 s. A validator sends its shard's moves ahead of a reply instead. |
 | a superseded process exits | It then could not hand over its memory without a restart, which reads all its bids again. |
+
+## Can a spare cost no liar?
+
+No, if it is to bring a quorum back. Take two runs. In the first, 6 liars and 8 honest processes ack a bid, 7 of the honest ones are cut off, and the eighth is replaced. In the second there is no bid and no liar, those 7 are dead, and the eighth is replaced.
+The liars of the first run act as their namesakes do in the second, so the spare and the other 13 see the same in both. They must give a result in the second, or spares are of no use, and so they give one without the bid in the first.
+Only a spare that had stored the bid before the ack could tell. That is a second replica of every shard, on the path of every receipt.
+
+One build had a spare hear 14 others. `LiarInATakeoverTest.noResultLacksThemIfItLies` then passed, and the same shard with no liar never settled. It was reverted.
+
+Since H was written, a running machine [hands over its urgent orders too](bugs/moved-process-drops-held-orders.md), and two successors [do not wait for each other](bugs/two-successors-wait.md).

@@ -9,3 +9,5 @@ A heartbeat now has its sender's boot, and a peer that knows a later one sends t
 A first attempt read only the replies that follow a new connection. It failed on real processes, since a link keeps two connections and the first machine never had to dial again.
 
 It costs four bytes in a heartbeat. The tests are in `TwoProcessesTest`.
+
+A model reader found that a copy which had reached n - q peers or fewer left the first process ready. It now says `replaced` while any living peer knows of the later start. It goes on voting, since its votes count with the others'. So `exchange ready` counts one fewer, which is what a quorum can use.

@@ -11,3 +11,6 @@ Both are now slips, in `DeliverySlips`, and `StaleLotsTest` shows them.
 | compare with every earlier listing | It reads without bound. A stale file of hours or days that is over 62 days old is caught as past anyway. |
 
 A yearly product that is listed twice more than 62 days apart still passes, and so does a lot with no `delivery_start`.
+
+A listing whose deliveries last over a week past its close is now compared with every earlier one, which ends the first case (`StaleLotsTest.nextYearIsNotSoldAgainAQuarterLater`). It reads each listing once, also when it is postponed, unless `--allow resale` is given.
+The second has no fix. Without a delivery, yesterday's file has the same bytes as a right one for today.
