@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.client.ClusterException;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Stage;
@@ -68,10 +67,6 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<
     }
 
     private void addEarlier(Named auction, Function<Digest, Optional<Boolean>> isVoid) {
-        try {
-            isVoid.apply(auction.auction()).ifPresent(it -> (it ? reached : earlier).add(auction));
-        } catch (ClusterException _) {
-            // This attempt could not have reached it.
-        }
+        isVoid.apply(auction.auction()).ifPresent(it -> (it ? reached : earlier).add(auction));
     }
 }
