@@ -122,6 +122,8 @@ final class Sightings {
     void onMessage(Peer from, LogMessage.Sighted message, Runnable onProof) {
         isAsked |= !message.orders().isEmpty();
         List<News> news = message.orders().stream()
+                .filter(seen -> ofHeld.containsKey(seen.order())
+                        || seen.by().size() >= self.cluster().overlap())
                 .flatMap(seen -> seen.by().stream().map(it -> new News(seen.order(), it)))
                 .filter(it ->
                         it.sighting.atNs() < Math.min(provedNs(it.order), timeOf(it.sighting.validator(), it.order)))
@@ -143,7 +145,7 @@ final class Sightings {
                     proved.add(order);
                 }
             });
-            if (message.isAll() && news.size() < CHECKED_AT_ONCE) {
+            if (message.isAll()) {
                 count(from.validator());
             }
             if (!proved.isEmpty()) {
