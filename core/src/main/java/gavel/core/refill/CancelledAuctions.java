@@ -154,7 +154,7 @@ public final class CancelledAuctions {
         }
     }
 
-    /** @param forFormer whether the answer must cover a running machine that this one has yet to copy */
+    /** With {@code forFormer}, the answer must also cover a running machine that this one has yet to copy. */
     public void onAsk(int sender, Digest auction, boolean forFormer) {
         Optional<CancelledCopy> copy = work(auction).map(work -> work.copy).filter(_ -> forFormer);
         if (forFormer
