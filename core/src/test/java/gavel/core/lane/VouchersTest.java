@@ -83,6 +83,13 @@ class VouchersTest {
     }
 
     @Test
+    void theSecondInLineStandsInLaterThanTheFirst() {
+        VouchersTest first = new VouchersTest();
+        first.bench.inEarshot = List.of(2, 4);
+        assertThat(msUntilItStandsIn() - first.msUntilItStandsIn()).isGreaterThanOrEqualTo(200);
+    }
+
+    @Test
     void onFullCoresItTakesOverNoLaneUntilTheClose() {
         bench.host.coresFull = true;
         bench.runUntil(CLOSE_MS - 1_900);
@@ -106,6 +113,20 @@ class VouchersTest {
         bench.self.strain().report(0, 0);
         bench.run(200);
         assertThat(bench.firmStampsMs()).hasSize(1);
+    }
+
+    private long msUntilItStandsIn() {
+        bench.run(2 * Timer.SILENCE.ms());
+        long startMs = bench.nowMs();
+        Entries many = times(1024, bid(1));
+        for (int batch = 0; batch < 5; batch++) {
+            append(many);
+        }
+        while (bench.firmStampsMs().size() < 4 && bench.nowMs() - startMs < 2_000) {
+            bench.run(10);
+        }
+        assertThat(bench.firmStampsMs()).hasSize(4);
+        return bench.nowMs() - startMs;
     }
 
     /** Each batch records the one below, and has its number for a stamp. */
