@@ -134,7 +134,7 @@ public enum Timer {
     /** Between the questions of a process that is far behind with its checks. */
     VOUCH_ASK_AGAIN(ofMillis(500)),
     /** From so long before the close, a process with full cores leaves these checks for afterwards while its receipts are slow. */
-    CHECKS_YIELD(ofSeconds(5)),
+    CHECKS_YIELD(ofSeconds(2)),
     /** Between comparisons of the lanes' tips with the peers. */
     COMPARE_TIPS(ofMillis(300)),
     /** Between searches for lanes that have stopped with no record. */
