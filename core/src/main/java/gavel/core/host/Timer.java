@@ -127,7 +127,7 @@ public enum Timer {
     VOUCH_PERIOD(ofMillis(80)),
     /** While such messages are this frequent, it is worth waiting for the next. */
     VOUCH_RUSH(ofMillis(350)),
-    /** The wait for a lane's checkers, before this process checks the signatures itself. */
+    /** The wait for a lane's checkers, before the next in line checks the signatures itself. Each further one waits half as long more. */
     VOUCH_WAIT(ofMillis(500)),
     /** How long it goes on doing so after it has waited in vain. */
     VOUCH_DISTRUST(ofSeconds(3)),

@@ -18,6 +18,7 @@ import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,27 +116,37 @@ class VouchersTest {
         assertThat(bench.firmStampsMs()).hasSize(1);
     }
 
+    /** A lane of which it is a checker keeps the rush going. */
     private long msUntilItStandsIn() {
         bench.run(2 * Timer.SILENCE.ms());
-        long startMs = bench.nowMs();
         Entries many = times(1024, bid(1));
-        for (int batch = 0; batch < 5; batch++) {
-            append(many);
+        List<Batch> own = new ArrayList<>();
+        LaneId ownId = new LaneId(4, 1);
+        for (int batch = 0; batch < 4; batch++) {
+            append(ownId, own, many);
         }
-        while (bench.firmStampsMs().size() < 4 && bench.nowMs() - startMs < 2_000) {
-            bench.run(10);
+        append(bid(1));
+        append(Entries.NONE);
+        long startMs = bench.nowMs();
+        while (bench.firmStampsMs().isEmpty() && bench.nowMs() - startMs < 2_000) {
+            append(ownId, own, many);
         }
-        assertThat(bench.firmStampsMs()).hasSize(4);
+        assertThat(bench.firmStampsMs()).hasSize(1);
         return bench.nowMs() - startMs;
     }
 
-    /** Each batch records the one below, and has its number for a stamp. */
     private void append(Entries entries) {
-        Batch batch =
-                lane.isEmpty() ? first(entries) : after(lane.getLast(), entries, stamp(lane.getLast(), lane.size()));
-        lane.add(batch);
-        assertThat(bench.propose(batch)).contains("vote 2.1#" + lane.size());
-        bench.certify(batch, lane.size());
+        append(LANE, lane, entries);
+    }
+
+    /** Each batch records the one below, and has its number for a stamp. */
+    private void append(LaneId id, List<Batch> below, Entries entries) {
+        Batch batch = below.isEmpty()
+                ? first(id, entries)
+                : after(below.getLast(), entries, stamp(below.getLast(), below.size()));
+        below.add(batch);
+        assertThat(bench.propose(batch)).contains("vote " + id.owner() + ".1#" + below.size());
+        bench.certify(batch, below.size());
     }
 
     private void vouch(int sender, int number) {
