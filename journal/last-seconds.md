@@ -73,7 +73,14 @@ The rush wait is set at the load hosts. On that calm day the median one had 325 
 | a seal | 1.82; 1.55 | 0.92; 0.93 | 1.36; 1.37 | 0.61; 0.46 |
 | a signature | 0.35; 0.26 | 0.19; 0.15 | 0.27; 0.29 | 0.12; 0.10 |
 
-By the profile that is about 7% of a load host, and under 1% of a validator, which signs its batches and rolls alone. No whole day has timed it. It costs about 150 KB for each of a process's three bases.
+The shared inverses by themselves took a quarter off a seal with AVX-512, and nothing with AVX2.
+I had expected to save 7% of a load host. On the next full-size day, which had faults and other machines, one host's sealing was 10.6% of its profile where it had been 13.7.
+The multiplications fell from 8.9 to 5.0, and the encoding stayed at 2.2.
+The table costs about 150 KB for each of a process's three bases.
+
+## The query
+
+A bid's route decoded its query again for each parameter. A thread now keeps the last one that it decoded. On two full-size days with restarts, that step was 1.03% of a validator's last 3 s before, and 0.17% after.
 
 ## Counted, and not built
 

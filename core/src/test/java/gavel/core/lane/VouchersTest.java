@@ -118,7 +118,7 @@ class VouchersTest {
 
     /** A lane of which it is a checker keeps the rush going. */
     private long msUntilItStandsIn() {
-        bench.run(2 * Timer.SILENCE.ms());
+        bench.run(2L * Timer.SILENCE.ms());
         Entries many = times(1024, bid(1));
         List<Batch> own = new ArrayList<>();
         LaneId ownId = new LaneId(4, 1);
