@@ -196,7 +196,8 @@ class OutageTest extends OnScriptedCluster {
             client.script =
                     request -> request.validator() <= LIARS ? refuse(request, Reason.BUSY) : acknowledge(request);
             CompletableFuture<Fate> fate = client.send(entry());
-            client.runMs(100);
+            // Two refusals, and then a handshake and a request for the last liar and for an honest validator.
+            client.runMs(2 * 20 + 2 * (40 + 20));
             assertThat(fate).as("seed %d", seed).matches(OutageTest::hasReceipt);
         }
     }

@@ -40,12 +40,10 @@ public final class ReadPace {
         }
     }
 
-    private final Transport transport;
-    private final Budget budget;
+    private final Routes routes;
 
-    public ReadPace(Routes routes) {
-        this.transport = routes.transport();
-        this.budget = routes.budget;
+    ReadPace(Routes routes) {
+        this.routes = routes;
     }
 
     /**
@@ -58,7 +56,9 @@ public final class ReadPace {
         long gapNs = TimeUnit.MILLISECONDS.toNanos(
                 Math.min(why.firstGapMs << doublings, Math.max(LONGEST_GAP_MS, 2 * why.firstGapMs)));
         long spreadNs = doublings == 0 ? 0 : gapNs / 8;
-        gapNs += transport.random().nextLong(-spreadNs, spreadNs + 1);
-        return why == Why.ENDED ? transport.after(gapNs, request) : budget.readAfter(gapNs, request);
+        return routes.pacer.turn(gapNs + routes.transport.random().nextLong(-spreadNs, spreadNs + 1), () -> {
+            Sent.FURTHER_READ.count();
+            request.run();
+        });
     }
 }

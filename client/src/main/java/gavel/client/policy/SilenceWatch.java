@@ -61,9 +61,6 @@ public final class SilenceWatch {
         /** An answer is overdue or a pong was late, though the connection works. */
         void onOverdue();
 
-        /** Pays for a ping, if the client's budget can. */
-        boolean mayPing();
-
         void ping();
 
         /** Completes on the client's thread. */
@@ -71,12 +68,11 @@ public final class SilenceWatch {
     }
 
     private final Transport transport;
-    private final Redials redials;
+    private final Routes routes;
     private final Connection connection;
     private Timer timer = Timer.NONE;
     private long lookNs;
     private long heardNs;
-    private long datagramNs;
     private long pingedNs;
     private boolean pinged;
     private boolean dialling;
@@ -88,12 +84,11 @@ public final class SilenceWatch {
     private long lagAtNs;
 
     /** For a connection that has just opened. */
-    public SilenceWatch(Transport transport, Redials redials, Connection connection) {
-        this.transport = transport;
-        this.redials = redials;
+    public SilenceWatch(Routes routes, Connection connection) {
+        this.transport = routes.transport;
+        this.routes = routes;
         this.connection = connection;
         this.heardNs = transport.monotonicNs();
-        this.datagramNs = heardNs;
     }
 
     /** The other may only have been slow. Each replacement doubles the patience, so that a long transfer ends at last. */
@@ -112,7 +107,7 @@ public final class SilenceWatch {
     /** A request was made, which is the {@code first} if no other is waiting. */
     public void onAsked(boolean first) {
         long nowNs = transport.monotonicNs();
-        if (first && nowNs - lagAtNs > Patience.MEMORY_NS) {
+        if (first && nowNs - lagAtNs > Pace.MEMORY_NS) {
             lagNs = 0;
         }
         lookBy(pinged ? nowNs : nowNs + PATIENCE_NS);
@@ -130,11 +125,6 @@ public final class SilenceWatch {
             lagAtNs = heardNs;
             lookBy(heardNs);
         }
-    }
-
-    /** It says nothing of the stream, but a slow cluster need not be asked about that. */
-    public void onDatagram() {
-        datagramNs = transport.monotonicNs();
     }
 
     /** Another of the client's connections has died, and they tend to die together. */
@@ -158,7 +148,7 @@ public final class SilenceWatch {
         if (!stopped && (timer.equals(Timer.NONE) || atNs - lookNs < 0)) {
             timer.cancel();
             lookNs = atNs;
-            timer = transport.after(Math.max(0, atNs - transport.monotonicNs()), this::look);
+            timer = routes.pacer.turn(Math.max(0, atNs - transport.monotonicNs()), this::look);
         }
     }
 
@@ -178,19 +168,20 @@ public final class SilenceWatch {
         }
         if (leftNs > 0) {
             lookBy(nowNs + leftNs);
-        } else if (connection.isClusterSlow()
-                && (Math.min(nowNs - heardNs, nowNs - datagramNs) <= SILENCE_WHILE_SLOW_NS
-                        || (!pinged && !connection.mayPing()))) {
+        } else if (isHeardSince(nowNs - SILENCE_WHILE_SLOW_NS) && connection.isClusterSlow()) {
             lookBy(nowNs + BETWEEN_PINGS_NS);
         } else if (!pinged) {
             ping();
             lookBy(nowNs + PATIENCE_NS);
         } else if (connection.isCrowdedOut()) {
             lookBy(nowNs + PATIENCE_NS);
-        } else if (redials.takeTurn()) {
-            dialRival();
         } else {
-            lookBy(redials.nextTurnNs());
+            long waitNs = routes.dials.takeRivalsTurn();
+            if (waitNs == 0) {
+                dialRival();
+            } else {
+                lookBy(nowNs + waitNs);
+            }
         }
     }
 
@@ -239,7 +230,7 @@ public final class SilenceWatch {
         if (stopped || !pinged || pingedNs - dialledNs > 0) {
             rival.close();
         } else {
-            redials.onDeath();
+            routes.dials.onDeath();
             rival.takeOver();
         }
     }

@@ -1,14 +1,16 @@
 package gavel.client;
 
+import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.api.Outlook;
+import gavel.wire.Digest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a reader gets that wants a connection to every validator, again and again. */
-class DialBudgetTest extends OnScriptedCluster {
+class DialsTest extends OnScriptedCluster {
     @Test
     void aQuickClusterIsDialledFreely() {
         ManualTransport client = nearTheClose(5);
@@ -19,13 +21,14 @@ class DialBudgetTest extends OnScriptedCluster {
     }
 
     @Test
-    void aClientThatWasToldOfALongWaitDialsOnce() {
+    void aClientThatWasToldOfALongWaitDialsOnlyEveryFewSeconds() {
         ManualTransport client = nearTheClose(5);
         hearOfALongWait(client);
 
         wantAll(client, 1);
-
-        assertThat(client.dials).isOne();
+        assertThat(client.dials).isLessThanOrEqualTo(1);
+        wantAll(client, 6);
+        assertThat(client.dials).isBetween(1, 2);
     }
 
     @Test
@@ -39,12 +42,12 @@ class DialBudgetTest extends OnScriptedCluster {
     }
 
     @Test
-    void onceTheSignsHaveFadedItDialsFreelyAgain() {
+    void afterAQuickReceiptItDialsFreelyAgain() {
         ManualTransport client = nearTheClose(5);
         hearOfALongWait(client);
-        client.kept.getFirst().onFailure(false);
+        client.kept.getFirst().onAnswers(servers.receipts(Digest.ZERO, 1, entry(1), QUORUM));
 
-        wantAll(client, 12);
+        wantAll(client, 1);
 
         assertThat(client.dials).isGreaterThanOrEqualTo(SIZE - 5);
     }

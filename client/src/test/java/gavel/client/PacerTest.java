@@ -5,7 +5,6 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.policy.Budget.Use;
 import gavel.client.policy.Errands;
 import gavel.client.policy.ReadPace;
 import gavel.protocol.api.Answers;
@@ -17,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A client with five connections, to validators whose receipts take 3 s, and that say so. Every time here is simulated. */
-class BudgetTest extends OnScriptedCluster {
+class PacerTest extends OnScriptedCluster {
     private static final int WAIT_MS = 3_000;
 
     private ManualTransport client;
@@ -32,7 +31,9 @@ class BudgetTest extends OnScriptedCluster {
         client.runMs(2_000);
 
         assertThat(client.requests).hasSizeLessThanOrEqualTo(15 + 1 + 4);
-        assertThat(client.routes.budget().count(Use.COPY)).isBetween(1L, 4L);
+        assertThat(client.requests)
+                .filteredOn(request -> request.withinNs() > 0)
+                .hasSizeLessThanOrEqualTo(4);
     }
 
     @Test
@@ -44,26 +45,21 @@ class BudgetTest extends OnScriptedCluster {
 
         IntStream.rangeClosed(6, SIZE).forEach(client::connect);
 
-        assertThat(client.dials).isOne();
+        assertThat(client.dials).isLessThanOrEqualTo(1);
     }
 
     @Test
-    void aReadWaitsForWhatPingsHaveSpent() {
+    void aReadWaitsWhileTheTimerRestsForABid() {
         beginAt(-10_000);
         var _ = client.send(entry(1));
-        client.runMs(100);
-        long pings = IntStream.range(0, 10)
-                .filter(_ -> client.routes.budget().take(Use.PING))
-                .count();
+        client.runMs(1_100);
         long askedMs = client.nowMs();
         List<Long> waitsMs = new ArrayList<>();
 
-        var _ = new ReadPace(client.routes)
-                .further(ReadPace.Why.NO_WORD, 0, () -> waitsMs.add(client.nowMs() - askedMs));
+        var _ = client.routes.reads().further(ReadPace.Why.ENDED, 0, () -> waitsMs.add(client.nowMs() - askedMs));
         client.runMs(2_000);
 
-        assertThat(pings).isBetween(1L, 4L);
-        assertThat(waitsMs).singleElement().matches(ms -> ms > 250 && ms <= 500);
+        assertThat(waitsMs).singleElement().matches(ms -> ms > 200 && ms <= 700);
     }
 
     private void beginAt(long fromCloseMs) {
