@@ -57,8 +57,6 @@ final class ManualTransport implements Transport, Errands {
 
     boolean dialsTimeOut;
 
-    final Routes routes;
-
     int pings;
     int dials;
     int hangUps;
@@ -69,6 +67,7 @@ final class ManualTransport implements Transport, Errands {
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
     private final Random random;
+    final Routes routes;
     private long nowNs = ns(20_000);
     private long scheduled;
 
@@ -147,14 +146,17 @@ final class ManualTransport implements Transport, Errands {
     public void dial(int validator) {
         routes.dials()
                 .request(
-                        () -> {
+                        validator,
+                        dial -> {
                             dials++;
                             if (!swamped && !isGone.test(validator)) {
                                 var _ = after(4 * ONE_WAY_NS, () -> {
+                                    dial.ended(true);
                                     routes.onOpened(validator);
                                 });
                             } else if (dialsTimeOut) {
                                 var _ = after(ns(5_000), () -> {
+                                    dial.ended(false);
                                     routes.onEnded(validator);
                                 });
                             }

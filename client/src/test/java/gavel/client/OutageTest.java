@@ -196,8 +196,7 @@ class OutageTest extends OnScriptedCluster {
             client.script =
                     request -> request.validator() <= LIARS ? refuse(request, Reason.BUSY) : acknowledge(request);
             CompletableFuture<Fate> fate = client.send(entry());
-            // Two refusals, and then a handshake and a request for the last liar and for an honest validator.
-            client.runMs(2 * 20 + 2 * (40 + 20));
+            client.runMs(100);
             assertThat(fate).as("seed %d", seed).matches(OutageTest::hasReceipt);
         }
     }

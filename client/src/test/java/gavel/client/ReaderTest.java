@@ -230,7 +230,7 @@ class ReaderTest extends OnScriptedCluster {
         Links links = client.links(0);
         links.loop().execute(() -> {
             links.expect(Times.nowNs());
-            links.routes().onOverdue();
+            links.routes().budget().onSlowSign();
         });
         servers.script = asked -> {
             if (asked.turn() == ScriptedCluster.SIZE - ScriptedCluster.QUORUM) {

@@ -3,6 +3,7 @@ package gavel.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.policy.Redials;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.SilenceWatch.Rival;
 import gavel.client.policy.SilenceWatch.Wait;
@@ -20,6 +21,7 @@ class SilenceWatchTest extends OnScriptedCluster {
     private static final long NEVER = 1_000_000_000;
 
     private ManualTransport time;
+    private Redials redials;
     private List<Line> lines;
     private boolean isNearAClose;
     private OptionalLong overdueNs = OptionalLong.empty();
@@ -29,6 +31,7 @@ class SilenceWatchTest extends OnScriptedCluster {
     @BeforeEach
     void connect() {
         time = new ManualTransport(servers.cluster, 0, 1);
+        redials = new Redials(time);
         lines = Stream.generate(Line::new).limit(14).toList();
         time.runMs(60_000);
     }
@@ -167,7 +170,7 @@ class SilenceWatchTest extends OnScriptedCluster {
     }
 
     private final class Line implements SilenceWatch.Connection, Rival {
-        final SilenceWatch watch = new SilenceWatch(time.routes, this);
+        final SilenceWatch watch = new SilenceWatch(time, redials, this);
         final List<Wait> waits = new ArrayList<>();
         long pongMs = 20;
         long handshakeMs = 40;
@@ -214,6 +217,11 @@ class SilenceWatchTest extends OnScriptedCluster {
                     .flatMap(line -> line.waits.stream())
                     .mapToLong(Wait::bodyBytes)
                     .sum();
+        }
+
+        @Override
+        public boolean mayPing() {
+            return true;
         }
 
         @Override

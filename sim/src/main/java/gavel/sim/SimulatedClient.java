@@ -2,6 +2,7 @@ package gavel.sim;
 
 import gavel.client.Fate;
 import gavel.client.policy.Delivery;
+import gavel.client.policy.DialBudget;
 import gavel.client.policy.Errands;
 import gavel.client.policy.Parcel;
 import gavel.client.policy.Routes;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 /** The real client's policy, for one auction and shard, on simulated connections. A process that is down says nothing. */
 final class SimulatedClient implements Transport, Errands {
     static final int STANDING = 2;
-    private static final Answers.Answer BUSY = ClientRequest.refusal(Reason.BUSY);
     private static final long DIAL_TIMEOUT_NS = 5 * Agenda.SECOND;
 
     /** What a client asks of a process. */
@@ -134,10 +134,8 @@ final class SimulatedClient implements Transport, Errands {
         /** Gives a process the entries that it has been served, and the listener all that comes back. */
         void submit(byte[] entries, long withinNs, int keep, Listener listener, Runnable failure) {
             AtomicBoolean answered = new AtomicBoolean();
-            AtomicBoolean noticed = new AtomicBoolean();
             long arrivedNs = agenda.nowNs();
             Runnable notice = () -> {
-                noticed.set(true);
                 Outlook outlook = front.outlook(door, ClientRequest.toldOfNs(agenda.nowNs() - arrivedNs));
                 tell(() -> {
                     if (!answered.get()) {
@@ -147,26 +145,15 @@ final class SimulatedClient implements Transport, Errands {
                 });
             };
             front.submit(
-                    door, new Entries(entries), withinNs, new Sender(connectionId, true, notice, 0, keep), answers -> {
-                        if (withinNs > 0
-                                && !noticed.get()
-                                && answers.answers().getFirst().equals(BUSY)) {
-                            decline(listener, failure);
-                            return;
-                        }
-                        tell(() -> {
-                            failures.remove(failure);
-                            answered.set(true);
-                            listener.onAnswers(answers);
-                        });
-                    });
-        }
-
-        void decline(Listener listener, Runnable failure) {
-            lazyReplies.add(() -> {
-                failures.remove(failure);
-                listener.onFailure(false);
-            });
+                    door,
+                    new Entries(entries),
+                    withinNs,
+                    new Sender(connectionId, true, notice, 0, keep),
+                    answers -> tell(() -> {
+                        failures.remove(failure);
+                        answered.set(true);
+                        listener.onAnswers(answers);
+                    }));
         }
 
         /** Returns what tells the listener if the connection ends before the reply. */
@@ -274,20 +261,16 @@ final class SimulatedClient implements Transport, Errands {
             return;
         }
         connections.put(validator, connection);
-        routes.dials().request(() -> shakeHands(connection), () -> {
+        routes.dials().request(validator, dial -> shakeHands(connection, dial), () -> {
             if (connection.equals(connections.get(validator))) {
                 connection.reset();
             }
         });
     }
 
-    private void shakeHands(Connection connection) {
+    private void shakeHands(Connection connection, DialBudget.Dial dial) {
         int validator = connection.door.peer().validator();
-        agenda.after(DIAL_TIMEOUT_NS, () -> {
-            if (connection.peer == null && connection.equals(connections.get(validator))) {
-                connection.reset();
-            }
-        });
+        agenda.after(DIAL_TIMEOUT_NS, () -> dial.ended(false));
         agenda.after(
                 front.delayNs() + front.delayNs() + front.delayNs(),
                 () -> front.serve(
@@ -295,6 +278,7 @@ final class SimulatedClient implements Transport, Errands {
                         Job.HANDSHAKE,
                         peer -> connection.tell(() -> {
                             connection.peer = peer;
+                            dial.ended(true);
                             routes.onOpened(validator);
                             connection.waiting.forEach(Runnable::run);
                         })));
@@ -343,7 +327,10 @@ final class SimulatedClient implements Transport, Errands {
                     if (takes) {
                         connection.submit(entries, 0, 0, listener, failure);
                     } else {
-                        connection.decline(listener, failure);
+                        connection.lazyReplies.add(() -> {
+                            connection.failures.remove(failure);
+                            listener.onFailure(false);
+                        });
                     }
                 }));
     }

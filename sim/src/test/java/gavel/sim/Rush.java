@@ -103,7 +103,7 @@ final class Rush implements SimulatedClient.Front {
     /** The share of the bids that the first {@link #DESKS} clients send. */
     double desksShare;
 
-    /** Whether each request and each reply is one packet. Otherwise all are priced as on TCP. */
+    /** Whether a request that may be refused, and each reply, is one packet. Otherwise all are priced as on TCP. */
     boolean hasDatagrams;
 
     private final Dice dice;
@@ -457,6 +457,9 @@ final class Rush implements SimulatedClient.Front {
     @Override
     public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
         Validator validator = door.validator().orElseThrow();
+        if (hasDatagrams && withinNs == 0) {
+            sendPackets(door, 2);
+        }
         if (sitters.containsKey(door)) {
             IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
             if (full.contains(door)) {

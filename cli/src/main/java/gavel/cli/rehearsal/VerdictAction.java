@@ -10,7 +10,6 @@ import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A command that ends with a rehearsal's verdict, and exits 0 only if every promise held. */
@@ -70,14 +69,6 @@ abstract class VerdictAction extends Action {
                 .ifPresent(host -> out.printf(
                         "The busiest load host took %,d us a row, %.1f of %d cores in its worst second, and %,d ms for the awards.%n",
                         host.cpuPerRowUs(), host.busiestCores(), host.cores(), host.awardsCpuMs()));
-        out.printf("%-14s", "Sent in second");
-        IntStream.range(-Effort.SECONDS, Effort.SECONDS).forEach(second -> out.printf("%8d", second));
-        out.println();
-        day.sent().forEach((reason, counts) -> {
-            out.printf("%-14s", reason);
-            counts.forEach(count -> out.printf("%,8d", count));
-            out.println();
-        });
     }
 
     private static String cell(@Nullable Number value, int decimals) {

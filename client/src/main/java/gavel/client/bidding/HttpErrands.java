@@ -67,13 +67,14 @@ public final class HttpErrands implements Errands {
 
     @Override
     public void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener) {
-        if (withinNs > 0) {
-            offer(validator, "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000) + "&standbyFor=0", entries, listener);
-            return;
-        }
         Link link = links.to(validator);
+        String address = withinNs == 0 ? url : url + "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000);
         link.submit(
-                post(keep == 0 ? "" : "&keep=" + keep, entries),
+                Call.post(keep == 0 ? address : address + "&keep=" + keep, entries)
+                        .answeredIn(mostBytes(entries.length / Entries.SIZE))
+                        // One that may be refused has somewhere else to go. A copy that must be taken goes on the
+                        // stream.
+                        .losable(withinNs > 0),
                 outlook -> notice(outlook, listener),
                 reply -> read(reply, listener),
                 failure -> {
@@ -87,19 +88,11 @@ public final class HttpErrands implements Errands {
 
     @Override
     public void standBy(int validator, int owner, byte[] entries, Listener listener) {
-        offer(validator, "&standbyFor=" + owner, entries, listener);
-    }
-
-    private Call post(String parameters, byte[] entries) {
-        return Call.post(url + parameters, entries)
-                .answeredIn(mostBytes(entries.length / Entries.SIZE))
-                .losable(true);
-    }
-
-    private void offer(int validator, String condition, byte[] entries, Listener listener) {
         links.to(validator)
                 .submitLazily(
-                        post(condition, entries),
+                        Call.post(url + "&standbyFor=" + owner, entries)
+                                .answeredIn(mostBytes(entries.length / Entries.SIZE))
+                                .losable(true),
                         outlook -> notice(outlook, listener),
                         reply -> {
                             if (reply.body().length == 0) {

@@ -1,5 +1,6 @@
 package gavel.client.net;
 
+import gavel.client.policy.Budget;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
@@ -210,7 +211,7 @@ public final class Link {
                 channel = opened;
                 spokeNs = System.nanoTime();
                 Watched watched = new Watched();
-                silence = new SilenceWatch(links.routes(), watched);
+                silence = new SilenceWatch(links, links.redials(), watched);
                 opened.pipeline().addFirst(watched).addLast(new ReplyDecoder());
                 datagrams = links.portBeside(opened)
                         .map(port ->
@@ -363,6 +364,7 @@ public final class Link {
             if (head.id() == Frames.PROBE_ID) {
                 Objects.requireNonNull(datagrams).onEcho();
             } else if (unanswered.containsKey(head.id())) {
+                Objects.requireNonNull(silence).onDatagram();
                 Loop.run(() -> received(head, ByteBufUtil.getBytes(frame)));
             }
         } catch (ProtocolException e) {
@@ -464,8 +466,13 @@ public final class Link {
         }
 
         @Override
+        public boolean mayPing() {
+            return links.routes().budget().take(Budget.Use.PING);
+        }
+
+        @Override
         public void onOverdue() {
-            links.routes().onOverdue();
+            links.routes().budget().onSlowSign();
         }
 
         @Override

@@ -1,8 +1,8 @@
 package gavel.client.net;
 
 import gavel.client.policy.ReadPace;
+import gavel.client.policy.Redials;
 import gavel.client.policy.Routes;
-import gavel.client.policy.Sent;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
@@ -41,6 +41,8 @@ public final class Links implements Transport {
     private final LongSupplier wallNs;
     private final Routes routes;
     private final Upkeep upkeep;
+    private final Redials redials;
+    private final ReadPace reads;
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Address> dialled = new HashMap<>();
     private final BitSet unreached = new BitSet();
@@ -70,7 +72,9 @@ public final class Links implements Transport {
         this.size = cluster.size();
         this.liars = cluster.overlap() - 1;
         this.routes = new Routes(cluster, this);
+        this.reads = new ReadPace(routes);
         this.upkeep = new Upkeep(routes, standing);
+        this.redials = new Redials(this);
     }
 
     /** Before it is used: what to do each time that the dialling of every process has failed, with no success between. */
@@ -93,7 +97,7 @@ public final class Links implements Transport {
     }
 
     public ReadPace reads() {
-        return routes.reads();
+        return reads;
     }
 
     /** Whether a request to this validator would need no handshake. */
@@ -242,6 +246,10 @@ public final class Links implements Transport {
         return standing > 1 ? dialer.portBeside(connection) : Optional.empty();
     }
 
+    Redials redials() {
+        return redials;
+    }
+
     long bytesOnTheirWay() {
         return links.values().stream().mapToLong(Link::bytesOnTheirWay).sum();
     }
@@ -279,9 +287,6 @@ public final class Links implements Transport {
 
     void wrote(boolean isPing) {
         (isPing ? pings : requests).incrementAndGet();
-        if (isPing) {
-            Sent.PING.count();
-        }
     }
 
     /** Leaves the machines that no longer run their processes, which may never answer. */
@@ -321,14 +326,18 @@ public final class Links implements Transport {
         CompletableFuture<Channel> opened = new CompletableFuture<>();
         routes.dials()
                 .request(
-                        () -> {
+                        validator,
+                        dial -> {
                             var _ = handshake(validator).whenComplete((channel, failure) -> {
                                 if (failure == null) {
                                     opened.complete(channel);
                                 } else {
                                     opened.completeExceptionally(failure);
                                 }
-                                loop.execute(() -> tried(validator, failure == null));
+                                loop.execute(() -> {
+                                    dial.ended(failure == null);
+                                    tried(validator, failure == null);
+                                });
                             });
                         },
                         () -> opened.completeExceptionally(new IOException(

@@ -8,97 +8,86 @@ import java.util.List;
 
 /** One delivery's part in one request to one validator. It keeps that validator's {@link Route} up to date. */
 final class Attempt implements Errands.Listener {
-    final Delivery delivery;
+    /** In place of a wave, for a {@link Standby} that has taken the entries. Nothing waits for it, and its times say nothing. */
+    static final int STANDBY = -1;
+
+    /** A request that asks for a receipt within so long is not choosy. It only may go as a datagram. */
+    static final long ANY_WAIT_NS = 8 * Deadline.LONG_NS;
+
     final Route route;
-    final Sent reason;
     final List<Parcel> asked;
+    final int wave;
     final long sentNs;
+
+    /** Whether the validator is to take the entries only if it is quick. */
+    final boolean choosy;
+
+    final long withinNs;
 
     /** Whether the validator is to keep the entries through an outage. One is enough. */
     final boolean asksToBeKept;
 
-    /** The condition of an offer, and otherwise 0. */
-    long withinNs;
-
-    boolean isNoticed;
-    boolean hasReplied;
+    int notices;
+    boolean replied;
     long repliedNs;
 
+    private final Delivery delivery;
     private final Routes routes;
-    private boolean isCarried;
+    private final boolean wasOpen;
 
-    Attempt(Delivery delivery, Routes routes, Route route, Sent reason, boolean lacksAPlace) {
+    Attempt(Delivery delivery, Routes routes, Route route, List<Parcel> asked, int wave, long withinNs) {
         this.delivery = delivery;
         this.routes = routes;
         this.route = route;
-        this.reason = reason;
-        this.asked = delivery.parcels.open();
-        this.sentNs = routes.transport.monotonicNs();
-        this.asksToBeKept = lacksAPlace && !isOptional();
-        delivery.trail.note(reason.name(), route.validator);
-        if (!isOptional()) {
-            carry();
-        }
+        this.asked = asked;
+        this.wave = wave;
+        this.choosy = isChoosy(withinNs);
+        this.withinNs = withinNs;
+        this.asksToBeKept = wave != STANDBY
+                && delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS
+                && !delivery.attempts.haveAPlace();
+        this.sentNs = routes.transport().monotonicNs();
+        this.wasOpen = route.isOpen();
+        delivery.trail.note(wave == STANDBY ? "standby" : wasOpen ? "ask" : "dial", route.validator);
     }
 
-    /** Whether the validator may decline, and say so only with its next packet. Its silence then means nothing. */
-    boolean isOptional() {
-        return reason == Sent.STANDBY || reason == Sent.OFFER;
-    }
-
-    /** Whether the validator owes an answer. */
-    boolean isAwaited() {
-        return isNoticed || !isOptional();
+    static boolean isChoosy(long withinNs) {
+        return withinNs > 0 && withinNs != ANY_WAIT_NS;
     }
 
     @Override
     public void onNotice() {
-        if (!isNoticed && !hasReplied) {
-            isNoticed = true;
-            carry();
-            delivery.trail.note("notice", route.validator);
-            route.heard(routes.transport.monotonicNs());
-            if (reason != Sent.STANDBY && !delivery.isBurst) {
-                routes.onPromptAnswer(route, route.heardNs - sentNs);
-            }
-        }
-        if (!hasReplied) {
-            delivery.onNotice(this);
-        }
+        notices++;
+        delivery.trail.note("notice", route.validator);
+        delivery.onNotice(this);
     }
 
     @Override
     public void onOutlook(Outlook outlook) {
         delivery.trail.note("waitMs", outlook.waitMs());
-        routes.onOutlook(route, outlook, !isNoticed);
+        delivery.onOutlook(this, outlook);
     }
 
     @Override
     public void onAnswers(Answers answers) {
-        if (answers.answers().size() != asked.size() || answers.certificates().size() > asked.size()) {
-            onFailure(true);
-            return;
-        }
-        end("answer");
+        end();
+        delivery.trail.note("answer", route.validator);
         route.heard(repliedNs);
         delivery.onAnswers(this, answers);
     }
 
     @Override
     public void onFailure(boolean mayHaveArrived) {
-        end("failed");
-        if (isAwaited()) {
-            routes.strike(route);
-        }
-        delivery.onEnded(this, mayHaveArrived);
+        end();
+        delivery.trail.note("failed", route.validator);
+        delivery.fail(this, mayHaveArrived);
     }
 
-    /** A busy client on a lossy line would soon have struck all its connections, and would dial for its next bids. */
     @Override
     public void onLost() {
-        end("lost");
-        routes.demote(route);
-        delivery.onEnded(this, true);
+        end();
+        delivery.trail.note("lost", route.validator);
+        delivery.onLost(this);
     }
 
     /** Takes these parcels for late, and returns true, if the proof holds for them. */
@@ -107,25 +96,45 @@ final class Attempt implements Errands.Listener {
         List<Digest> slots = late.stream()
                 .map(parcel -> parcel.slot(errands.auction(), errands.shard()))
                 .toList();
-        boolean holds = proof.proves(routes.cluster, errands.auction(), errands.shard(), slots);
+        boolean holds = proof.proves(routes.cluster(), errands.auction(), errands.shard(), slots);
         if (holds) {
             late.forEach(Parcel::exclude);
         }
         return holds;
     }
 
-    private void carry() {
-        route.entriesInFlight += isCarried ? 0 : asked.size();
-        route.usedNs = routes.transport.monotonicNs();
-        isCarried = true;
+    /**
+     * Pings its connection a few times until the answer comes. If the last packet of the request or the reply is lost, TCP waits
+     * 200 ms, but a later packet shows the loss in one round trip. That is far cheaper than a copy of a burst.
+     */
+    void nudge() {
+        var _ = routes.transport().after(routes.calmNoticeNs(), () -> {
+            if (!replied && delivery.ageNs() < routes.trustNs()) {
+                routes.pingInItsTurn(route);
+                nudge();
+            }
+        });
     }
 
-    private void end(String how) {
-        delivery.trail.note(how, route.validator);
-        hasReplied = true;
-        repliedNs = routes.transport.monotonicNs();
-        route.usedNs = repliedNs;
-        route.entriesInFlight -= isCarried ? asked.size() : 0;
-        isCarried = false;
+    /** Whether its answer took no longer than a calm validator's first notice does. */
+    boolean wasPrompt() {
+        return repliedNs - sentNs <= routes.calmNoticeNs() + (wasOpen ? 0 : routes.handshakeNs());
+    }
+
+    /** Whether its waits are the cluster's own, with no handshake or burst in them. */
+    boolean isTypical() {
+        return wasOpen && wave != STANDBY && !delivery.isBurst();
+    }
+
+    void measure() {
+        if (isTypical()) {
+            routes.receiptTook(route, repliedNs - sentNs, wave != 1, notices > 1);
+        }
+    }
+
+    private void end() {
+        replied = true;
+        repliedNs = routes.transport().monotonicNs();
+        route.used(-asked.size(), repliedNs);
     }
 }

@@ -10,41 +10,39 @@ import java.util.List;
 
 /** One request that carries the entries of several deliveries, the oldest first. Each hears only of its own. */
 final class Convoy implements Errands.Listener {
-    private final List<Attempt> parts = new ArrayList<>(1);
+    private record Part(long turn, List<Parcel> parcels, Attempt listener) {}
+
+    private final List<Part> parts = new ArrayList<>(1);
     private int entries;
 
-    void add(Attempt attempt) {
-        parts.add(attempt);
-        entries += attempt.asked.size();
+    void add(long turn, List<Parcel> parcels, Attempt listener) {
+        parts.add(new Part(turn, parcels, listener));
+        entries += parcels.size();
     }
 
     int entries() {
         return entries;
     }
 
-    void submit() {
-        parts.sort(Comparator.comparingLong(part -> part.delivery.number));
+    void submit(Errands errands, int validator, long withinNs) {
+        parts.sort(Comparator.comparingLong(Part::turn));
+        List<Parcel> parcels = new ArrayList<>(entries);
         int keep = 0;
-        for (Attempt part : parts) {
-            keep += keep > 0 || part.asksToBeKept ? part.asked.size() : 0;
+        for (Part part : parts) {
+            parcels.addAll(part.parcels());
+            keep += keep > 0 || part.listener().asksToBeKept ? part.parcels().size() : 0;
         }
-        Attempt oldest = parts.getFirst();
-        if (!oldest.route.isOpen()) {
-            onFailure(false);
-            return;
-        }
-        parts.getLast().reason.count();
-        oldest.delivery.errands.submit(oldest.route.validator, Parcel.bytes(parcels()), oldest.withinNs, keep, this);
+        errands.submit(validator, Parcel.bytes(parcels), withinNs, keep, this);
     }
 
     @Override
     public void onNotice() {
-        parts.forEach(Attempt::onNotice);
+        parts.forEach(part -> part.listener().onNotice());
     }
 
     @Override
     public void onOutlook(Outlook outlook) {
-        parts.forEach(part -> part.onOutlook(outlook));
+        parts.forEach(part -> part.listener().onOutlook(outlook));
     }
 
     @Override
@@ -58,31 +56,30 @@ final class Convoy implements Errands.Listener {
             return;
         }
         int from = 0;
-        for (Attempt part : parts) {
-            int to = from + part.asked.size();
-            part.onAnswers(parts.size() == 1 ? answers : slice(answers, from, to));
+        for (Part part : parts) {
+            int to = from + part.parcels().size();
+            part.listener().onAnswers(parts.size() == 1 ? answers : slice(answers, from, to));
             from = to;
         }
     }
 
     @Override
     public void onFailure(boolean mayHaveArrived) {
-        parts.forEach(part -> part.onFailure(mayHaveArrived));
+        parts.forEach(part -> part.listener().onFailure(mayHaveArrived));
     }
 
     @Override
     public void onLost() {
-        parts.forEach(Attempt::onLost);
+        parts.forEach(part -> part.listener().onLost());
     }
 
     /** Returns false if the proof is forged. */
     private boolean exclude(Exclusion proof, Answers answers) {
+        List<Parcel> all =
+                parts.stream().flatMap(part -> part.parcels().stream()).toList();
         return parts.getFirst()
-                .exclude(proof, answers.late().mapToObj(parcels()::get).toList());
-    }
-
-    private List<Parcel> parcels() {
-        return parts.stream().flatMap(part -> part.asked.stream()).toList();
+                .listener()
+                .exclude(proof, answers.late().mapToObj(all::get).toList());
     }
 
     /** Some of the answers, with only the certificates that they name. */

@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 public interface Errands {
     /** What becomes of one request. Nothing is called before {@link #submit} has returned. */
     interface Listener {
-        /** The validator says that it has taken the entries, which shows that it is alive. It says so again if the wait grows. */
+        /**
+         * The validator says that it has taken the entries, which shows that it is alive. If it says so again, they
+         * are in a batch that has left, and the wait is the whole cluster's.
+         */
         void onNotice();
 
         /** What a notice says, just before {@link #onNotice}. */
@@ -38,9 +41,9 @@ public interface Errands {
     long closeNs();
 
     /**
-     * Sends on a connection that is open.
+     * Sends on a connection that is open, or as soon as one that is being dialled is.
      *
-     * @param withinNs unless it is 0, this is an offer, which a validator whose receipts now take longer declines as a standby does
+     * @param withinNs unless it is 0, a validator whose receipts now take longer says at once that it is busy
      * @param keep how many of the last entries the validator is to keep if it must turn them away in an outage
      */
     void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener);

@@ -35,7 +35,8 @@ final class Parcels {
         /** Some entry's account has used its allowance or its funds. */
         boolean usedUp;
 
-        boolean busy;
+        /** Negative unless it is busy. */
+        int retryAfterMs = -1;
 
         /** Those in which it claims a flaw that the client can check. */
         final List<Parcel> suspects = new ArrayList<>(0);
@@ -70,10 +71,6 @@ final class Parcels {
         return (int) open.stream().filter(parcel -> !parcel.fate().isDone()).count();
     }
 
-    boolean lackAFate(List<Parcel> some) {
-        return !some.stream().allMatch(parcel -> parcel.fate().isDone());
-    }
-
     boolean hasDoubts() {
         return !doubted.isEmpty();
     }
@@ -99,7 +96,8 @@ final class Parcels {
                     maybeTaken |= !sound;
                 }
                 case Answers.Pending _ -> found.pending = true;
-                case Answers.Refused(Reason reason, int _) when reason == Reason.BUSY -> found.busy = true;
+                case Answers.Refused(Reason reason, int hintMs)
+                when reason == Reason.BUSY -> found.retryAfterMs = Math.max(0, hintMs);
                 case Answers.Refused(Reason reason, int _)
                 when reason.isAboutValidator() && reason != Reason.NO_ROOM -> {
                     found.pending |= reason == Reason.NO_QUORUM;
@@ -107,7 +105,7 @@ final class Parcels {
                 }
                 case Answers.Refused(Reason reason, int _) when reason == Reason.UNKNOWN_AUCTION && listingMayLag -> {}
                 case Answers.Refused(Reason reason, int _) -> {
-                    parcel.refusedBy(validator, reason, routes.transport.monotonicNs());
+                    parcel.refusedBy(validator, reason, routes.transport().monotonicNs());
                     found.refused = true;
                     found.usedUp |= reason == Reason.TOO_MANY_BIDS || reason == Reason.INSUFFICIENT_FUNDS;
                     found.full |= reason == Reason.NO_ROOM;
@@ -142,7 +140,7 @@ final class Parcels {
      * @param giveUpNs the deadline, which may have moved by the time that it comes
      */
     boolean settle(boolean flying, LongSupplier giveUpNs) {
-        Transport transport = routes.transport;
+        Transport transport = routes.transport();
         boolean outOfTime = giveUpNs.getAsLong() - transport.monotonicNs() <= 0 || transport.isClosed();
         List<Parcel> left = new ArrayList<>(0);
         int doubtedBefore = doubted.size();
@@ -150,7 +148,8 @@ final class Parcels {
             if (parcel.fate().isDone()) {
                 continue;
             }
-            Optional<Reason> refusal = parcel.believedReason(routes.cluster, routes.transport.monotonicNs());
+            Optional<Reason> refusal =
+                    parcel.believedReason(routes.cluster(), routes.transport().monotonicNs());
             if (refusal.filter(Reason::isFinal).isPresent()) {
                 parcel.fate().complete(new Fate.Refused(refusal.get()));
             } else if (refusal.isPresent()) {
@@ -171,7 +170,7 @@ final class Parcels {
     }
 
     private void awaitCopies(long untilNs, LongSupplier giveUpNs) {
-        Transport transport = routes.transport;
+        Transport transport = routes.transport();
         long nowNs = transport.monotonicNs();
         long leftNs = Math.min(untilNs - nowNs, giveUpNs.getAsLong() - nowNs);
         if (leftNs > 0) {
@@ -186,7 +185,7 @@ final class Parcels {
             // A late refusal makes the parcel wait anew for the rest, and takes nothing from the reason that was
             // believed.
             Reason reason = refused.getKey()
-                    .believedReason(routes.cluster, routes.transport.monotonicNs())
+                    .believedReason(routes.cluster(), routes.transport().monotonicNs())
                     .orElse(refused.getValue());
             refused.getKey().fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Unknown(reason));
         }

@@ -40,10 +40,12 @@ public final class ReadPace {
         }
     }
 
-    private final Routes routes;
+    private final Transport transport;
+    private final Budget budget;
 
-    ReadPace(Routes routes) {
-        this.routes = routes;
+    public ReadPace(Routes routes) {
+        this.transport = routes.transport();
+        this.budget = routes.budget;
     }
 
     /**
@@ -56,9 +58,7 @@ public final class ReadPace {
         long gapNs = TimeUnit.MILLISECONDS.toNanos(
                 Math.min(why.firstGapMs << doublings, Math.max(LONGEST_GAP_MS, 2 * why.firstGapMs)));
         long spreadNs = doublings == 0 ? 0 : gapNs / 8;
-        return routes.pacer.turn(gapNs + routes.transport.random().nextLong(-spreadNs, spreadNs + 1), () -> {
-            Sent.FURTHER_READ.count();
-            request.run();
-        });
+        gapNs += transport.random().nextLong(-spreadNs, spreadNs + 1);
+        return why == Why.ENDED ? transport.after(gapNs, request) : budget.readAfter(gapNs, request);
     }
 }

@@ -4,13 +4,23 @@ import java.util.concurrent.TimeUnit;
 
 /** What one client knows about its way to one validator. */
 final class Route {
-    /** A full batch. Any more wait a tick for each batch ahead, so only then is a handshake worth its time. */
-    static final int FULL_ENTRIES = 1024;
-
-    /** Most clients bid only a few times in so long. */
-    static final long HEARSAY_NS = TimeUnit.SECONDS.toNanos(20);
-
-    private static final long GRUDGE_NS = TimeUnit.SECONDS.toNanos(10);
+    /** The best come first. */
+    enum Grade {
+        GOOD,
+        SLOW,
+        /** Like slowness, that may be everyone's trouble, which a handshake would add to. */
+        BUSY,
+        /** Another validator has named it as one that is late in the ticks. */
+        LAGGING,
+        DIALLING,
+        UNCONNECTED,
+        /** It has its share of a burst. */
+        FULL,
+        /** It lied, hung up or said that it cannot serve. */
+        FAILED,
+        /** It has said nothing at all, and a handshake, a pong or a notice is overdue. */
+        SILENT
+    }
 
     private enum State {
         CLOSED,
@@ -18,52 +28,94 @@ final class Route {
         OPEN
     }
 
+    /** A full batch. Any more wait a tick for each batch ahead, so only then is a handshake worth its time. */
+    static final int FULL_ENTRIES = 1024;
+
+    private static final long GRUDGE_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Most clients bid only a few times in so long. */
+    static final long HEARSAY_NS = TimeUnit.SECONDS.toNanos(20);
+
     final int validator;
 
-    /** Its place in the client's own order of chance, which no validator knows. */
-    final int lot;
-
-    int entriesInFlight;
-
-    /** The shortest that was measured. */
-    long roundTripNs = Long.MAX_VALUE;
-
-    /** When it was last heard, or else dialled. */
-    long heardNs;
-
-    /** When a request last began or ended on it. */
-    long usedNs;
-
-    long pingedNs;
-    boolean isPinging;
-
-    /**
-     * Positive if it gave the latest receipt that it was asked for, and negative if it was late or gave none. The later, the larger. So a
-     * client stays with a validator that serves it, and comes back to one that has not only after all the others.
-     */
-    long standing;
+    /** Whether it has turned a bid away since its last receipt, and others have yet to be asked. */
+    boolean hasHadItsTurn;
 
     private State state = State.CLOSED;
+    private Grade blame = Grade.GOOD;
+    private long blamedNs;
+    private boolean named;
+    private long namedNs;
     private long toldNs;
     private long toldAtNs;
-    private long struckUntilNs;
-    private ValidatorSet namers = ValidatorSet.NONE;
-    private long namedUntilNs;
-    private long endedUntilNs;
-    private boolean hasTimedOut;
+    private boolean hasRefused;
+    private boolean broke;
+    private int entriesInFlight;
+    private long roundTripNs = Long.MAX_VALUE;
+
+    /** When it was last heard, or else dialled. */
+    private long heardNs;
+
+    private long usedNs;
+    private long pingedNs;
+    private boolean pinging;
 
     /** Whether it has been asked something since it was last heard, and by when it should have answered. */
     private boolean owing;
 
     private long dueNs;
 
-    Route(int validator, int lot, long nowNs) {
+    Route(int validator) {
         this.validator = validator;
-        this.lot = lot;
-        this.toldAtNs = nowNs;
-        this.struckUntilNs = nowNs;
-        this.namedUntilNs = nowNs;
-        this.endedUntilNs = nowNs;
+    }
+
+    Grade grade(long nowNs) {
+        if (isSilent(nowNs)) {
+            return Grade.SILENT;
+        }
+        Grade blamed = nowNs - blamedNs < GRUDGE_NS ? blame : Grade.GOOD;
+        Grade plain = entriesInFlight >= FULL_ENTRIES
+                ? Grade.FULL
+                : switch (state) {
+                    case OPEN -> isNamed(nowNs) ? Grade.LAGGING : Grade.GOOD;
+                    case DIALLING -> Grade.DIALLING;
+                    case CLOSED -> Grade.UNCONNECTED;
+                };
+        return blamed.compareTo(plain) > 0 ? blamed : plain;
+    }
+
+    /** It says that its own receipts take so long. */
+    void told(long waitNs, boolean inARefusal, long nowNs) {
+        hasRefused = inARefusal;
+        toldNs = waitNs;
+        toldAtNs = nowNs;
+    }
+
+    /** Whether it told that in refusing a request. */
+    boolean hasRefused() {
+        return hasRefused;
+    }
+
+    long toldNs() {
+        return toldNs;
+    }
+
+    long toldAtNs() {
+        return toldAtNs;
+    }
+
+    /** Whether its connection was open, and has ended of late by no wish of the client's. */
+    boolean hasJustBroken(long nowNs) {
+        return broke && !isLinked() && nowNs - blamedNs < GRUDGE_NS;
+    }
+
+    boolean isNamed(long nowNs) {
+        return named && nowNs - namedNs < HEARSAY_NS;
+    }
+
+    void setNamed(boolean isLagging, long nowNs) {
+        named = isLagging;
+        namedNs = nowNs;
     }
 
     boolean isOpen() {
@@ -74,104 +126,79 @@ final class Route {
         return state != State.CLOSED;
     }
 
-    /** Whether a handshake, a pong or a notice is overdue, and it has said nothing else. */
+    boolean isPinging() {
+        return pinging;
+    }
+
     boolean isSilent(long nowNs) {
         return owing && nowNs - dueNs >= 0;
     }
 
-    /** Whether it has just failed a bid or turned one away. */
-    boolean isStruck(long nowNs) {
-        return struckUntilNs - nowNs > 0;
+    int entriesInFlight() {
+        return entriesInFlight;
     }
 
-    /** Whether the latest notice has said that it is late in the ticks. */
-    boolean isNamed(long nowNs) {
-        return namedUntilNs - nowNs > 0;
+    /** The shortest that was measured, or {@code Long.MAX_VALUE}. */
+    long roundTripNs() {
+        return roundTripNs;
     }
 
-    /** Whether the notices of so many validators have, with none between that did not. */
-    boolean isNamedBy(int witnesses, long nowNs) {
-        return isNamed(nowNs) && namers.size() >= witnesses;
+    long heardNs() {
+        return heardNs;
     }
 
-    void name(int author, long nowNs) {
-        namers = (isNamed(nowNs) ? namers : ValidatorSet.NONE).with(author);
-        namedUntilNs = nowNs + HEARSAY_NS;
-    }
-
-    /** Validators differ about one that is barely late, so the earlier word still ranks it for a moment. */
-    void leaveUnnamed(long nowNs) {
-        namedUntilNs -= namers.size() > 0 ? HEARSAY_NS - Pace.MEMORY_NS : 0;
-        namers = ValidatorSet.NONE;
-    }
-
-    void clear(long nowNs) {
-        namedUntilNs = nowNs;
-    }
-
-    boolean hasJustEnded(long nowNs) {
-        return endedUntilNs - nowNs > 0;
-    }
-
-    /** Whether its last handshake had no answer. */
-    boolean hasTimedOut() {
-        return hasTimedOut;
-    }
-
-    /** By its own word of a moment ago, or by an offer that it has not taken. An honest one would do so again, and a liar is no use. */
-    boolean wouldDecline(long withinNs, long nowNs) {
-        return toldNs > withinNs && nowNs - toldAtNs >= 0 && nowNs - toldAtNs < Pacer.LONGEST_GAP_NS;
-    }
-
-    /** It has said that its receipts take so long. */
-    void told(long waitNs, long atNs) {
-        toldNs = waitNs;
-        toldAtNs = atNs;
-    }
-
-    /** Unless it takes the offer by {@code dueNs}, it says so by its silence. */
-    void offered(long withinNs, long nowNs, long dueNs) {
-        if (nowNs - toldAtNs >= 0) {
-            told(withinNs * 3 / 2, dueNs);
-        }
-    }
-
-    boolean isFull() {
-        return entriesInFlight >= FULL_ENTRIES;
+    long pingedNs() {
+        return pingedNs;
     }
 
     boolean isHeardSince(long sinceNs) {
         return isOpen() && heardNs - sinceNs > 0;
     }
 
-    void strike(long nowNs) {
-        struckUntilNs = nowNs + GRUDGE_NS;
-    }
-
-    void pardon(long nowNs) {
-        struckUntilNs = nowNs;
+    /** When a request last began or ended on it. */
+    long usedNs() {
+        return usedNs;
     }
 
     void dialled(long nowNs) {
         state = State.DIALLING;
         heardNs = nowNs;
+        usedNs = nowNs;
     }
 
     /** TCP and TLS take a round trip each. */
     void opened(long nowNs) {
         state = State.OPEN;
-        roundTripNs = Math.min(roundTripNs, (nowNs - heardNs) / 2);
-        endedUntilNs = nowNs;
-        hasTimedOut = false;
+        answeredIn((nowNs - heardNs) / 2);
         heard(nowNs);
     }
 
-    void ended(boolean hasFailed, long nowNs) {
-        hasTimedOut = !isOpen() && nowNs - heardNs > Dials.SLOW_HANDSHAKE_NS;
-        endedUntilNs = hasFailed && (isOpen() || hasTimedOut) ? nowNs + GRUDGE_NS : endedUntilNs;
+    void ended(Grade why, long nowNs) {
+        broke = why == Grade.FAILED && (broke || isOpen());
         state = State.CLOSED;
-        isPinging = false;
+        pinging = false;
         owing = false;
+        blame = why;
+        blamedNs = nowNs;
+    }
+
+    void pinged(long nowNs) {
+        pinging = true;
+        pingedNs = nowNs;
+    }
+
+    /** Returns how long the ping took. */
+    long ponged(long nowNs) {
+        pinging = false;
+        answeredIn(nowNs - pingedNs);
+        heard(nowNs);
+        return nowNs - pingedNs;
+    }
+
+    /** Returns whether it never was so quick. */
+    boolean answeredIn(long waitNs) {
+        roundTripNs = Math.min(roundTripNs, waitNs);
+        return roundTripNs == waitNs;
     }
 
     void heard(long nowNs) {
@@ -183,5 +210,23 @@ final class Route {
     void expectBy(long atNs) {
         dueNs = owing && dueNs - atNs < 0 ? dueNs : atNs;
         owing = true;
+    }
+
+    void used(int moreEntries, long nowNs) {
+        entriesInFlight += moreEntries;
+        usedNs = nowNs;
+    }
+
+    /** A lighter blame does not lift a heavier one. */
+    void blame(Grade grade, long nowNs) {
+        if (grade.compareTo(blame) >= 0 || nowNs - blamedNs >= GRUDGE_NS) {
+            blame = grade;
+            blamedNs = nowNs;
+        }
+    }
+
+    void pardon() {
+        blame = Grade.GOOD;
+        hasHadItsTurn = false;
     }
 }

@@ -61,6 +61,9 @@ public final class SilenceWatch {
         /** An answer is overdue or a pong was late, though the connection works. */
         void onOverdue();
 
+        /** Pays for a ping, if the client's budget can. */
+        boolean mayPing();
+
         void ping();
 
         /** Completes on the client's thread. */
@@ -68,11 +71,12 @@ public final class SilenceWatch {
     }
 
     private final Transport transport;
-    private final Routes routes;
+    private final Redials redials;
     private final Connection connection;
     private Timer timer = Timer.NONE;
     private long lookNs;
     private long heardNs;
+    private long datagramNs;
     private long pingedNs;
     private boolean pinged;
     private boolean dialling;
@@ -84,11 +88,12 @@ public final class SilenceWatch {
     private long lagAtNs;
 
     /** For a connection that has just opened. */
-    public SilenceWatch(Routes routes, Connection connection) {
-        this.transport = routes.transport;
-        this.routes = routes;
+    public SilenceWatch(Transport transport, Redials redials, Connection connection) {
+        this.transport = transport;
+        this.redials = redials;
         this.connection = connection;
         this.heardNs = transport.monotonicNs();
+        this.datagramNs = heardNs;
     }
 
     /** The other may only have been slow. Each replacement doubles the patience, so that a long transfer ends at last. */
@@ -107,7 +112,7 @@ public final class SilenceWatch {
     /** A request was made, which is the {@code first} if no other is waiting. */
     public void onAsked(boolean first) {
         long nowNs = transport.monotonicNs();
-        if (first && nowNs - lagAtNs > Pace.MEMORY_NS) {
+        if (first && nowNs - lagAtNs > Patience.MEMORY_NS) {
             lagNs = 0;
         }
         lookBy(pinged ? nowNs : nowNs + PATIENCE_NS);
@@ -125,6 +130,11 @@ public final class SilenceWatch {
             lagAtNs = heardNs;
             lookBy(heardNs);
         }
+    }
+
+    /** It says nothing of the stream, but a slow cluster need not be asked about that. */
+    public void onDatagram() {
+        datagramNs = transport.monotonicNs();
     }
 
     /** Another of the client's connections has died, and they tend to die together. */
@@ -148,7 +158,7 @@ public final class SilenceWatch {
         if (!stopped && (timer.equals(Timer.NONE) || atNs - lookNs < 0)) {
             timer.cancel();
             lookNs = atNs;
-            timer = routes.pacer.turn(Math.max(0, atNs - transport.monotonicNs()), this::look);
+            timer = transport.after(Math.max(0, atNs - transport.monotonicNs()), this::look);
         }
     }
 
@@ -168,20 +178,19 @@ public final class SilenceWatch {
         }
         if (leftNs > 0) {
             lookBy(nowNs + leftNs);
-        } else if (isHeardSince(nowNs - SILENCE_WHILE_SLOW_NS) && connection.isClusterSlow()) {
+        } else if (connection.isClusterSlow()
+                && (Math.min(nowNs - heardNs, nowNs - datagramNs) <= SILENCE_WHILE_SLOW_NS
+                        || (!pinged && !connection.mayPing()))) {
             lookBy(nowNs + BETWEEN_PINGS_NS);
         } else if (!pinged) {
             ping();
             lookBy(nowNs + PATIENCE_NS);
         } else if (connection.isCrowdedOut()) {
             lookBy(nowNs + PATIENCE_NS);
+        } else if (redials.takeTurn()) {
+            dialRival();
         } else {
-            long waitNs = routes.dials.takeRivalsTurn();
-            if (waitNs == 0) {
-                dialRival();
-            } else {
-                lookBy(nowNs + waitNs);
-            }
+            lookBy(redials.nextTurnNs());
         }
     }
 
@@ -230,7 +239,7 @@ public final class SilenceWatch {
         if (stopped || !pinged || pingedNs - dialledNs > 0) {
             rival.close();
         } else {
-            routes.dials.onDeath();
+            redials.onDeath();
             rival.takeOver();
         }
     }

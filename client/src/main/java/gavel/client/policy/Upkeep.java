@@ -1,5 +1,6 @@
 package gavel.client.policy;
 
+import gavel.client.policy.Route.Grade;
 import gavel.protocol.api.Limits;
 import java.util.List;
 import java.util.NavigableSet;
@@ -43,7 +44,7 @@ public final class Upkeep {
     /** @param standing how many connections to keep when no close is near */
     public Upkeep(Routes routes, int standing) {
         this.routes = routes;
-        this.transport = routes.transport;
+        this.transport = routes.transport();
         this.standing = standing;
     }
 
@@ -63,7 +64,7 @@ public final class Upkeep {
 
     /** The client may bid in an auction that closes then. */
     public void expect(long closeNs) {
-        routes.pace.expect(closeNs);
+        routes.budget.expect(closeNs);
         long leftNs = closeNs - transport.wallNs();
         if (leftNs > 0 && closesNs.add(closeNs) && leftNs < SPARES_FROM_NS) {
             keepOpen();
@@ -88,7 +89,7 @@ public final class Upkeep {
         closesNs.headSet(transport.wallNs() - SPARES_BY_NS).clear();
         Long nextNs = closesNs.ceiling(transport.wallNs() - ROUND_NS);
         long leftNs = nextNs == null ? Long.MAX_VALUE : nextNs - transport.wallNs();
-        if (leftNs > (routes.pace.isStrained(0) ? 3 * ROUND_NS : ROUND_NS) && !routes.isSlow()) {
+        if (leftNs > (routes.isBusy() ? 3 * ROUND_NS : ROUND_NS) && !routes.isSlow()) {
             tend(leftNs);
         }
         if (kept || !closesNs.isEmpty() || !linked().isEmpty()) {
@@ -102,20 +103,20 @@ public final class Upkeep {
         boolean justClosed = closesNs.floor(transport.wallNs()) != null;
         long nowNs = transport.monotonicNs();
         List<Route> linked = linked();
-        boolean readsInRush = leftNs < RUSH_NS && linked.size() >= routes.cluster.quorum();
+        boolean readsInRush =
+                leftNs < RUSH_NS && linked.size() >= routes.cluster().quorum();
         int surplus = justClosed || readsInRush ? 0 : linked.size() - wanted;
         for (Route route : linked) {
-            boolean unused = nowNs - route.usedNs >= UNUSED_NS;
-            boolean idle = nowNs - route.heardNs >= IDLE_NS;
+            boolean unused = nowNs - route.usedNs() >= UNUSED_NS;
+            boolean idle = nowNs - route.heardNs() >= IDLE_NS;
             // Datagrams do not keep the stream in a NAT's memory.
-            boolean unpinged = nowNs - route.pingedNs >= IDLE_NS;
-            if (route.isPinging && idle) {
-                routes.hangUp(route);
-                routes.strike(route);
+            boolean unpinged = nowNs - route.pingedNs() >= IDLE_NS;
+            if (route.isPinging() && idle) {
+                routes.hangUp(route, Grade.FAILED);
             } else if (unused && surplus-- > 0) {
-                routes.hangUp(route);
+                routes.hangUp(route, Grade.GOOD);
             } else if ((near && unpinged) || route.isSilent(nowNs)) {
-                routes.ping(route);
+                routes.pingInItsTurn(route);
             }
         }
         int missing = near || kept ? wanted - linked().size() : 0;
@@ -129,11 +130,11 @@ public final class Upkeep {
 
     private void dialOne() {
         long nowNs = transport.monotonicNs();
-        routes.best(route -> !route.isLinked() && !route.isStruck(nowNs))
+        routes.best(ValidatorSet.NONE, route -> route.grade(nowNs) == Grade.UNCONNECTED)
                 .ifPresent(route -> routes.use(route.validator));
     }
 
     private List<Route> linked() {
-        return routes.all.stream().filter(Route::isLinked).toList();
+        return routes.all().stream().filter(Route::isLinked).toList();
     }
 }

@@ -4,16 +4,18 @@
  * so the simulator runs them against real validators. One thread runs all those of a client.
  *
  * <ul>
- *   <li>{@code Pacer} is the client's one timer. Bids, reads ({@code ReadPace}), pings ({@code SilenceWatch}) and dials
- *       ({@code Dials}) take their turns there, and {@code Sent} counts them.
- *   <li>{@code Delivery} carries one request's entries until each has a fate, and has the schedule of its turns. {@code Tries}
- *       chooses the validators, and {@code Parcels} weighs their answers. The {@code Courier} puts those that wait in one {@code Convoy}.
+ *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Attempts} has whom it has
+ *       asked, {@code Lookout} says when they are late, and {@code Parcels} weighs their answers. Its {@code Standby}
+ *       has them at a second validator, and its {@code Berth} holds them until a connection opens.
+ *   <li>{@code Outage} spaces the tries while the whole cluster is in trouble. {@code Backlog} has a {@code Waiter}
+ *       for each delivery meanwhile, and a {@code Convoy} carries them together.
+ *   <li>{@code Budget} pays for all that goes beyond a first request, and {@code DialBudget} holds the dials that wait for it.
  *   <li>{@code Routes} is the one table of what a client knows about each validator, and ranks them.
- *   <li>{@code Pace} says how long a notice and a receipt may take, and {@code Deadline} how much of that the close allows.
+ *   <li>{@code Patience} says how long a notice and a receipt may take.
  *   <li>{@code Upkeep} opens connections before they are needed, and keeps them alive.
  * </ul>
  *
- * <p>The reasons are in {@code journal/one-timer.md}.
+ * <p>The reasons are in {@code journal/client-policy.md}.
  */
 @org.jspecify.annotations.NullMarked
 package gavel.client.policy;

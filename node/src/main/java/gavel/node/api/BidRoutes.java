@@ -74,13 +74,7 @@ final class BidRoutes {
             Strain strain = backend.validator().self().strain();
             Runnable take =
                     () -> backend.validator().submit(auction, entries, sender(request, arrivedNs, keep), proving);
-            boolean isOffer = standbyFor.isPresent() && withinMs.isPresent();
-            if (isOffer && (strain.holdsUpOthers() || expectedMs > withinMs.get())) {
-                metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
-                request.incoming().replyLazily();
-                return;
-            }
-            if (standbyFor.isPresent() && !isOffer) {
+            if (standbyFor.isPresent()) {
                 if (strain.holdsUpOthers()
                         || expectedMs > Timer.STRAIN.ms()
                         || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {

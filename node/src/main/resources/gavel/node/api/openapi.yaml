@@ -174,9 +174,7 @@ paths:
           schema: {type: integer, minimum: 0, maximum: 1}
         - name: withinMs
           in: query
-          description: >-
-            A validator whose receipts now take longer than this refuses at once as `busy`, and does no work on the entries.
-            With `standbyFor` it answers 204 instead, and otherwise takes them at once.
+          description: A validator whose receipts now take longer than this refuses at once as `busy`, and does no work on the entries.
           schema: {type: integer, minimum: 0}
         - name: standbyFor
           in: query

@@ -7,19 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of a day with real traders.
  *
  * @param traders by kind. Rows that no trader would send count as {@code raw}
- * @param sent {@link Effort#sent} of all load hosts together
  */
-public record RealDay(
-        Map<String, Kind> traders, @Nullable Awards awards, List<Effort.Host> loadHosts, Map<String, List<Long>> sent) {
+public record RealDay(Map<String, Kind> traders, @Nullable Awards awards, List<Effort.Host> loadHosts) {
     /**
      * One kind of trader.
      *
@@ -70,16 +65,7 @@ public record RealDay(
                                 seen.p50Ms() - resultUs / 1e3,
                                 seen.p90Ms() - resultUs / 1e3,
                                 seen.maxMs() - resultUs / 1e3),
-                efforts.stream().map(Effort::host).toList(),
-                efforts.stream()
-                        .flatMap(effort -> effort.sent().entrySet().stream())
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, RealDay::sum, TreeMap::new)));
-    }
-
-    private static List<Long> sum(List<Long> one, List<Long> other) {
-        return IntStream.range(0, one.size())
-                .mapToObj(i -> one.get(i) + other.get(i))
-                .toList();
+                efforts.stream().map(Effort::host).toList());
     }
 
     private static Kind kind(Waits waits, Effort.@Nullable Phases traffic) {

@@ -7,11 +7,8 @@ import java.util.Map;
  * The content of {@code effort.json}: what one load host's real traders asked of the cluster, and what they took of the host.
  *
  * @param traffic by the kind of trader
- * @param sent by reason, what the host's clients sent in each second from {@link #SECONDS} before the close until as long after
  */
-public record Effort(Map<String, Phases> traffic, Host host, Map<String, List<Long>> sent) {
-    public static final int SECONDS = 4;
-
+public record Effort(Map<String, Phases> traffic, Host host) {
     public record Traffic(long requests, long pings, long connections) {
         public static final Traffic NONE = new Traffic(0, 0, 0);
 

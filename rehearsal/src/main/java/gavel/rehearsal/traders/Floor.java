@@ -4,6 +4,7 @@ import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Network;
 import gavel.client.net.Links;
+import gavel.client.policy.Budget;
 import gavel.client.trader.Trader;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
@@ -12,10 +13,12 @@ import gavel.rehearsal.workload.TraderKind;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import org.slf4j.LoggerFactory;
 
 /**
  * All that a load host's traders share, which is threads and the checks of certificates. Neither spares a validator any work. It
@@ -43,6 +46,9 @@ final class Floor implements AutoCloseable {
             client.close();
             if (seats.remove(this)) {
                 ofClosed.merge(kind, traffic(), Traffic::plus);
+                for (Budget.Use use : Budget.Use.values()) {
+                    spent.merge(use, links.routes().budget().count(use), Long::sum);
+                }
             }
         }
     }
@@ -57,6 +63,7 @@ final class Floor implements AutoCloseable {
 
     private final Set<Seat> seats = ConcurrentHashMap.newKeySet();
     private final Map<TraderKind, Traffic> ofClosed = new ConcurrentHashMap<>();
+    private final Map<Budget.Use, Long> spent = new ConcurrentSkipListMap<>();
 
     Floor(Cluster cluster, String auction) {
         this.auction = auction;
@@ -100,6 +107,7 @@ final class Floor implements AutoCloseable {
     public void close() {
         threads.shutdownNow();
         seats.forEach(Seat::close);
+        LoggerFactory.getLogger(Floor.class).info("Beyond their first requests, the traders sent {}", spent);
         programs.close();
         commands.close();
     }

@@ -1,7 +1,6 @@
 package gavel.rehearsal.traders;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import gavel.client.policy.Sent;
 import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.load.DayClock;
 import gavel.rehearsal.record.Effort;
@@ -9,12 +8,9 @@ import gavel.rehearsal.record.Effort.Traffic;
 import gavel.rehearsal.workload.TraderKind;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Measures the traders' traffic, and what they take of the load host. */
 final class Meter {
@@ -30,7 +26,6 @@ final class Meter {
             (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Floor floor;
     private final List<Reading> readings = new ArrayList<>();
-    private final List<long[]> totalsSent = new CopyOnWriteArrayList<>();
     private double busiestCores;
     private long openFilesAtClose;
 
@@ -54,14 +49,6 @@ final class Meter {
         openFilesAtClose = system.getOpenFileDescriptorCount();
     }
 
-    /** Returns some seconds after the close, and nothing need wait for that. */
-    void countAroundTheClose(DayClock clock) throws InterruptedException {
-        for (int second = -Effort.SECONDS; second <= Effort.SECONDS; second++) {
-            clock.sleepUntilMs(second * SAMPLE_MS);
-            totalsSent.add(totalsSent());
-        }
-    }
-
     /** Call it once the accounts have their awards. */
     Effort finish(int accounts, int rows) {
         read();
@@ -78,25 +65,7 @@ final class Meter {
                         Math.round(busiestCores * 100) / 100.0,
                         Runtime.getRuntime().availableProcessors(),
                         (readings.get(2).cpuNs() - readings.get(1).cpuNs()) / 1_000_000,
-                        openFilesAtClose),
-                sentEachSecond());
-    }
-
-    private Map<String, List<Long>> sentEachSecond() {
-        List<long[]> totals = new ArrayList<>(totalsSent);
-        while (totals.size() <= 2 * Effort.SECONDS) {
-            totals.add(totalsSent());
-        }
-        return Arrays.stream(Sent.values())
-                .collect(Collectors.toMap(
-                        Spellings::of,
-                        why -> IntStream.range(0, 2 * Effort.SECONDS)
-                                .mapToObj(i -> totals.get(i + 1)[why.ordinal()] - totals.get(i)[why.ordinal()])
-                                .toList()));
-    }
-
-    private static long[] totalsSent() {
-        return Arrays.stream(Sent.values()).mapToLong(Sent::total).toArray();
+                        openFilesAtClose));
     }
 
     private void read() {

@@ -108,10 +108,6 @@ public final class RealAccounts implements AutoCloseable {
             meter.follow(clock, day.opensMs());
             return true;
         });
-        var _ = floor.threads.submit(() -> {
-            meter.countAroundTheClose(clock);
-            return true;
-        });
         Semaphore starting = new Semaphore(STARTING_AT_ONCE);
         CountDownLatch unready = new CountDownLatch(accounts.size());
         accounts.forEach((index, account) -> watch(CompletableFuture.runAsync(

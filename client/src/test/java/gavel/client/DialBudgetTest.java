@@ -1,16 +1,14 @@
 package gavel.client;
 
-import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.api.Outlook;
-import gavel.wire.Digest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a reader gets that wants a connection to every validator, again and again. */
-class DialsTest extends OnScriptedCluster {
+class DialBudgetTest extends OnScriptedCluster {
     @Test
     void aQuickClusterIsDialledFreely() {
         ManualTransport client = nearTheClose(5);
@@ -21,14 +19,13 @@ class DialsTest extends OnScriptedCluster {
     }
 
     @Test
-    void aClientThatWasToldOfALongWaitDialsOnlyEveryFewSeconds() {
+    void aClientThatWasToldOfALongWaitDialsOnce() {
         ManualTransport client = nearTheClose(5);
         hearOfALongWait(client);
 
         wantAll(client, 1);
-        assertThat(client.dials).isLessThanOrEqualTo(1);
-        wantAll(client, 6);
-        assertThat(client.dials).isBetween(1, 2);
+
+        assertThat(client.dials).isOne();
     }
 
     @Test
@@ -42,12 +39,12 @@ class DialsTest extends OnScriptedCluster {
     }
 
     @Test
-    void afterAQuickReceiptItDialsFreelyAgain() {
+    void onceTheSignsHaveFadedItDialsFreelyAgain() {
         ManualTransport client = nearTheClose(5);
         hearOfALongWait(client);
-        client.kept.getFirst().onAnswers(servers.receipts(Digest.ZERO, 1, entry(1), QUORUM));
+        client.kept.getFirst().onFailure(false);
 
-        wantAll(client, 1);
+        wantAll(client, 12);
 
         assertThat(client.dials).isGreaterThanOrEqualTo(SIZE - 5);
     }

@@ -5,6 +5,7 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.policy.Budget.Use;
 import gavel.client.policy.Errands;
 import gavel.client.policy.ReadPace;
 import gavel.protocol.api.Answers;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A client with five connections, to validators whose receipts take 3 s, and that say so. Every time here is simulated. */
-class PacerTest extends OnScriptedCluster {
+class BudgetTest extends OnScriptedCluster {
     private static final int WAIT_MS = 3_000;
 
     private ManualTransport client;
@@ -31,9 +32,7 @@ class PacerTest extends OnScriptedCluster {
         client.runMs(2_000);
 
         assertThat(client.requests).hasSizeLessThanOrEqualTo(15 + 1 + 4);
-        assertThat(client.requests)
-                .filteredOn(request -> request.withinNs() > 0)
-                .hasSizeLessThanOrEqualTo(4);
+        assertThat(client.routes.budget().count(Use.COPY)).isBetween(1L, 4L);
     }
 
     @Test
@@ -45,21 +44,26 @@ class PacerTest extends OnScriptedCluster {
 
         IntStream.rangeClosed(6, SIZE).forEach(client::connect);
 
-        assertThat(client.dials).isLessThanOrEqualTo(1);
+        assertThat(client.dials).isOne();
     }
 
     @Test
-    void aReadWaitsWhileTheTimerRestsForABid() {
+    void aReadWaitsForWhatPingsHaveSpent() {
         beginAt(-10_000);
         var _ = client.send(entry(1));
-        client.runMs(1_100);
+        client.runMs(100);
+        long pings = IntStream.range(0, 10)
+                .filter(_ -> client.routes.budget().take(Use.PING))
+                .count();
         long askedMs = client.nowMs();
         List<Long> waitsMs = new ArrayList<>();
 
-        var _ = client.routes.reads().further(ReadPace.Why.ENDED, 0, () -> waitsMs.add(client.nowMs() - askedMs));
+        var _ = new ReadPace(client.routes)
+                .further(ReadPace.Why.NO_WORD, 0, () -> waitsMs.add(client.nowMs() - askedMs));
         client.runMs(2_000);
 
-        assertThat(waitsMs).singleElement().matches(ms -> ms > 200 && ms <= 700);
+        assertThat(pings).isBetween(1L, 4L);
+        assertThat(waitsMs).singleElement().matches(ms -> ms > 250 && ms <= 500);
     }
 
     private void beginAt(long fromCloseMs) {
