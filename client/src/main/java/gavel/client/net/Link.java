@@ -249,7 +249,6 @@ public final class Link {
             links.loop().execute(() -> request.onFailure().accept(cause));
             return;
         }
-        Causes.request(request.call().path());
         stirred |= request.isPing() ? isIdle() : waiting == 0 && !request.lazy();
         unsent.add(request);
         if (request.isAwaited()) {
@@ -293,7 +292,6 @@ public final class Link {
             if (call.mayBeLost()
                     && datagrams != null
                     && datagrams.send(lastId, head, call.body().orElseThrow(), waiting)) {
-                Causes.count("datagram");
                 continue;
             }
             ByteBuf frame = open.alloc().ioBuffer(head.length + Math.max(0, bodyBytes));

@@ -365,7 +365,6 @@ public final class Links implements Transport {
     }
 
     private Link link(int validator, CompletableFuture<Channel> dialling) {
-        Causes.count("dial");
         Link link = new Link(this, validator, dialling);
         links.put(validator, link);
         link.start();
