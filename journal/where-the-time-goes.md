@@ -324,7 +324,65 @@ A real day on which 3 validators restarted at -47 s and 7 were killed at -2 s mi
 Which of the clients' paths send the packets of the last seconds, and in which methods do warm and restarted validators spend them? One machine has no tunnels, and cannot hold 40,000 traders beside 21 validators.
 That takes one such day and one calm day, on 69 machines, with every request counted by its cause and three validators profiled.
 
+One run each at 97b86d4a, with AVX-512 on all machines. The counting walked each request's stack, and took up to 0.18 core of a load host. It is in the history as a commit and its revert.
+
+| real day | calm | restarts, then 7 killed |
+| --- | --- | --- |
+| timely bids missed; passed over | 2; 0 | **6,556**; 8 |
+| rush wait, and at the median load host, ms | 1,613; about 330 | 2,955; about 2,200 |
+| a program's typical bid, and its slowest 1%, ms | 114; 628 | 109; 937 |
+| the cut is logged: half; 90%; the last, ms | 249; 264; 266 | 1,305; 1,370; 1,373 |
+| its batches are checked | 347; 376; 458 | 1,844; 2,059; 2,199 |
+| all shares are combined | 1,142; 1,149; 1,166 | 4,255; 4,269; 4,271 |
+| the heads are open | 1,649; 1,666; 1,667 | 5,290; 5,306; 5,323 |
+| the result is served; its limit is 1,300 and 1,700 | 1,855; 1,895; 1,907 | 6,168; 6,299; 6,553 |
+| the settlement | 3,210; 3,220; 3,236 | 8,673; 8,691; 8,694 |
+| the median validator's last second: computing; kernel; stolen; idle | 2.26; 0.97; 0.09; 0.58 | 1.99; 1.30; 0.37; 0.29 |
+| its disk's busy time, segments and new connections a second | 18%; 36,000; 69 | 12%; 60,000; 327 |
+| from the cut until the shares are combined | 2.52; 0.96; 0.30; 0.18 | 2.23; 1.05; 0.28; 0.34 |
+
+No survivor lost more than 0.34 core in the last 2 s, so the day needs no starved machine to fail. This is what all clients sent in each second of it, by the paths of their policy.
+
+| seconds from the close | -3 | -2 | -1 | 0 | 1 and 2 |
+| --- | --- | --- | --- | --- | --- |
+| first requests | 34,000 | 34,000 | 35,700 | 10,800 | 500 |
+| 1. late copies | 0 | 5,600 | 34,300 | 15,800 | 4,100 |
+| 2. after a refusal or failure | 0 | 2,300 | 1,400 | 800 | 800 |
+| 3. `Waiter` | 0 | 400 | 3,400 | 2,300 | 0 |
+| 4. pings that seek life | 100 | 1,600 | 10,800 | 31,100 | 1,200 |
+| 5. those that went as datagrams | 55,200 | 42,400 | 52,600 | 6,100 | 100 |
+| 6. dials, with their pings and proofs | 1,800 | 5,700 | 13,500 | 23,400 | 17,600 |
+| 7. `SilenceWatch`, `Upkeep` | 300 | 600 | 5,800 | 11,000 | 2,900 |
+| 8. standbys | 26,400 | 13,400 | 8,500 | 0 | 0 |
+| 9. rolls | 1,800 | 2,400 | 3,600 | 6,300 | 3,300 |
+| 10, 12. other reads | 0 | 200 | 0 | 0 | 200 |
+| 11. watches and polls for awards | 0 | 11,800 | 5,600 | 43,200 | 13,900 |
+| all | 64,500 | 78,000 | 122,500 | 144,800 | 44,500 |
+
+- **The first requests stayed level, and everything else doubled the total.** Late copies came first, and then pings and dials. Cold commands made about half of the dials.
+- **The kill itself reopened 17,000 watches in the last 2 s,** and the first second after the close had 43,000 polls for awards. Neither had been suspected.
+- The validators' own paths were small here. All survivors together proposed 3,522 copies and stood in 12,247 times in the whole day, and refused 19,993 entries as too slow for their clients. Their repeats had no counter yet.
+- **Every packet waited for a core.** The tunnels' threads waited 3.8 s in the last second, against 0.7 when calm.
+- Roll calls took 0.23 core of the urgent workers, and 0.06 of the core thread.
+- The last validators with their amounts were the three that had restarted. [A late practice](late-practice.md) is for that.
+
+A third day, with six restarts, missed over 18,000. I stopped its validators before two load hosts had reported, so it has no verdict.
+
 ## The twelfth question
 
 There are now two rival owners of a client's pacing: [a budget](one-budget.md) and [a timer](one-timer.md). The simulator has no tunnels, handshakes or compilers, and one machine cannot carry the whole crowd.
 Which of them misses fewer bids at full size, on the day with restarts and on the day with liars? Two groups of 69 machines each play one of those days with both.
+
+One run each, with AVX-512 on all machines. The budget was at 4145b8f6a, and the timer had the same validators.
+
+| | restarts, budget | restarts, timer | liars, budget | liars, timer |
+| --- | --- | --- | --- | --- |
+| timely bids missed | 4,152 | 4,902 | 0 | 8 |
+| the same without the first load host | 2 | 111 | 0 | 8 |
+| rush wait, ms | 6,279 | 5,173 | 815 | 2,107 |
+| the same at a middling load host | 569 | 840 | 397 | 382 |
+| time to results, s | 4.3 | 4.3 | 2.3 | 2.4 |
+| the median validator's last second: computing; kernel; stolen; idle | 2.11; 1.19; 0.22; 0.40 | 1.99; 1.27; 0.27; 0.41 | 2.16; 1.12; 0.11; 0.56 | 2.11; 1.14; 0.14; 0.54 |
+
+The budget was kept. **The first load host of the restarts' group was itself overloaded.** It ran at about half the others' speed, had the busiest account and 55,000 rows, and had under 0.2 core idle from -40 s on.
+Its busiest desk fell over 4 s behind, so 980 of its bids were passed over, which fails the check of progress. That shows what a trader's own full machine costs it, and says nothing of either design.
