@@ -21,6 +21,8 @@ Every repeat came at a fixed rate. And a leader had at most 1.5 s until 21 in a 
 
 **Fix.** [`Backoff`](../backing-off.md) times the repeats. The probes' period and a leader's time now also follow the answered round trips. A repeated report needs no check, and a repeated cut only a signature.
 
+**What is left.** The real day of three cores is [no quicker for it](../backing-off.md#measured), since compiling and cold code take most of its time.
+
 **Cost.** A message that is lost several times on a link that stays up is made good up to 2 s later, and not 0.2 to 1.2 s.
 
 **Test.** `StarvedCloseTest`. With 2 ms an event it counted 6.9 times a quick close's messages before, and 3.0 now.

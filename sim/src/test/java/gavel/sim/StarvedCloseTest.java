@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Validators whose cores are starved from the close on must not bury each other in repeats. */
 class StarvedCloseTest {
@@ -23,6 +24,14 @@ class StarvedCloseTest {
     @Test
     void coresAThousandTimesSlowerSendAtMostFourTimesTheMessages() {
         assertThat(messagesUntilTheSettlement(2_000)).isLessThan(4 * messagesUntilTheSettlement(2));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "heartbeats then take much of each core, and the log still changes its leader again and again",
+            withExceptions = AssertionError.class)
+    void soDoCoresTwiceAsSlowAgain() {
+        assertThat(messagesUntilTheSettlement(4_000)).isLessThan(4 * messagesUntilTheSettlement(2));
     }
 
     private static int messagesUntilTheSettlement(long eventMicros) {
