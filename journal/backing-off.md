@@ -42,13 +42,13 @@ The simulator closes 21 bids at 21 validators, with events and jobs made slower 
 | 2 ms | 73,757 in 23.3 s | 32,471 in 17.1 s |
 | 4 ms | 249,266 in 120 s | 59,512 in 55 s |
 
-**Real processes showed no gain from it.** 21 cold validators on three cores took these times for 300 bids, one run in each cell.
+**Real processes showed no gain from it.** 21 cold validators on three cores took these times for 300 bids. The runs differ by more than any change.
 
 | seconds to the result | d9aee186 | backing off | and with the vector routines compiled sooner |
 | --- | --- | --- | --- |
 | beside other work | 30.5 | | |
 | side by side, on three cores each | 25.4 | 27.4 | |
-| alone | | | 20.2 |
+| alone, under a profiler, twice | | | 20.2, 35.3 |
 
 On two cores each, neither of the first two builds had ended its rehearsal 77 s after the close, when the run was stopped. The tester's day of two shards and 180 s was not played again.
 On a whole day with seven gone and three restarted, two validators counted about 230 and 130 repeats, nearly all of them fetches and barriers.
@@ -56,7 +56,7 @@ On a whole day with seven gone and three restarted, two validators counted about
 ## What stands in the way
 
 I had expected the real processes to follow the simulator. But at that size they are slow rather than buried: the two compilers took 1.3 of the three cores throughout, and the rest ran cold code.
-The shares took 7 to 13 s of each run, and that was not profiled.
+The shares took 7 to 18 s of each run. In the slowest, five validators then spent 38% of their time compiling, 23% on their peers' packets, 21% on the core thread and only 11% on the arithmetic.
 
 In the simulator, time still grows faster than the slowness. At 4 ms heartbeats are two fifths of all messages, and a process that is slow for them looks silent, so they cannot back off.
 The log's statuses are a fifth of the rest, since each change of view announces itself to all.

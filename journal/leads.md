@@ -13,7 +13,7 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
   In one failure the listing and the sealing were late, so that the first bid left 0.7 s before the close. The check goes by when bids were due, and blames the cluster.
   In the other, 829 bids left over 1 s ahead, but a validator heard no quorum voting from 1.8 to 0.9 s before the close, and the leader was then due to be killed.
 - `RehearsalTest.validatorsThatSitOnBidsAndAForgetfulNatCostNoBid` fails on a starved machine, [as 5.0.0 does](bugs/sitter-in-a-slow-cluster.md#measured-again-for-600). Both failed four of nine runs, but 5.0.0 passed over fewer bids. That may be chance, and needs runs under a steady load.
-- 21 cold validators on three cores take 20 to 27 s to the result of 300 bids, [even with their repeats backing off](backing-off.md#what-stands-in-the-way). Up to half of that is the shares, which were not profiled.
+- 21 cold validators on three cores take 20 to 35 s to the result of 300 bids, [even with their repeats backing off](backing-off.md#what-stands-in-the-way). Up to half of that is the shares, whose arithmetic gets a ninth of the cores.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
 
 ## From the testers of 7.0.0

@@ -119,6 +119,7 @@ On the starved machine of the earlier day the compilers took 0.6 core-seconds be
 A day with three restarted survivors showed the price of that rule. The cold three had their amounts late, so the result needed all eleven warm ones. It came 0.85 s after the keys, and the last of the eleven took 0.67 s from its amounts to its rows.
 A laggard now waits only until the shard is held, like any other, since its keys and its part as a witness can then be done elsewhere. That was not timed by itself, and may cost a day with just one laggard about 0.2 s.
 A later such day, with other changes too, had its result 0.44 s after the keys, and 4.3 s after the close. Its shares took until 2.9 s, while the median survivor had 0.6 of a core idle.
+The last two with their rows, and so the fullest, were restarted ones whose compilers took 0.8 to 0.9 of a core. No other validator can make their shares.
 
 ## A quorum that returns after the close
 
