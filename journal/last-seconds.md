@@ -76,7 +76,7 @@ The rush wait is set at the load hosts. On that calm day the median one had 325 
 The shared inverses by themselves took a quarter off a seal with AVX-512, and nothing with AVX2.
 I had expected to save 7% of a load host. On the next full-size day, which had faults and other machines, one host's sealing was 10.6% of its profile where it had been 13.7.
 The multiplications fell from 8.9 to 5.0, and the encoding stayed at 2.2.
-The table costs about 150 KB for each of a process's three bases.
+`TimingLeaks`, for 3 s a case, gave the new path a largest |t| of 1.8. The table costs about 150 KB for each of a process's three bases.
 
 ## The query
 
