@@ -27,7 +27,7 @@ But a credit limit already changes statuses after the opening, and pages carry v
 If the book has no row like the bid, the row on its line is either that bid at a new price or another bid. Sparing it always would leave both a re-priced step and its replacement standing, and buy more than anybody meant.
 So it is spared only if it is known to be another. A book that both re-prices and shifts steps with no references is therefore taken by position. Nothing in it says otherwise.
 
-A second change names the first one's entry, and has that entry's line in its header, even if the folder knows that it has moved. So no header depends on which amounts were equal.
+A second change names the first one's entry, and has that entry's line in its header, even if the folder knows that it has moved. So its header does not depend on which amounts were equal.
 
 ## What it costs
 
@@ -36,8 +36,9 @@ A second change names the first one's entry, and has that entry's line in its he
 - The close looks up two sweeps for each tied change. Only a lot where a book has come between is judged again, in one job, with a few objects for each of that key's bids there. My first version had them for withdrawals too, which no allowance bounds, and hashed what a sender chooses.
 - Validators hold deposits by the lines in the headers. After such a race they can hold the wrong step's, and the tally decides.
 - After such a race a folder skips no earlier books until the next whole one.
+- After such a race and a postponement, `bid again` copies what stands on the lines where it stands. Where amounts decided that, validators can tell which two were equal. Of 60 histories that were made to race, 2 showed it, and `MovedBidsTest` marks one.
 - A folder that cannot read the amounts, because they are write-only, shows a moved change with no reference on its old line until the result.
 
 ## Checks
 
-`MovedBidsTest` and `BesideAChangeTest` play the cases against the real tally. The oracle's model has the rule in `Tie`, which shares no code with the product, and vectors hold TypeScript to Java.
+`MovedBidsTest` and `BesideAChangeTest` play the cases against the real tally. The oracle's model has the rule in `Tie`, which shares no code with the product, and vectors hold TypeScript to Java. The simulator sends no tied change.

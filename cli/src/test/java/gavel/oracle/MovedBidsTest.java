@@ -1,8 +1,10 @@
 package gavel.oracle;
 
 import static gavel.oracle.Transcript.check;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change acts on the bid that it names, though an earlier book that moves the lines lands after it. */
 class MovedBidsTest {
@@ -128,6 +130,21 @@ class MovedBidsTest {
                 other> again
                 stands north 40, north 20
                 """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the copy is on the line where the change found its bid's amount",
+            withExceptions = AssertionError.class)
+    void placingAMovedChangeAgainDoesNotShowWhichAmountsWereEqual() {
+        assertThat(Oracle.SECRECY.examine(Transcript.steps("""
+                main> set north 10 c #1
+                other held_commit> set north 31 a #1, north 10 #2
+                main> replace north 14 c
+                arrive
+                postpone
+                other> again
+                """))).isEmpty();
     }
 
     @Test
