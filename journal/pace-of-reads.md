@@ -52,6 +52,17 @@ Seven validators on one machine with 2,000 traders, of which two were killed at 
 
 A third run missed 5,202, while other work filled its load host's cores from the start.
 
+The day with restarts on 21 machines, one run each, on different machines. The later build also has a new policy for bids and changes to the validators, so none of this is these changes' gain alone:
+
+| | before | 4145b8f6 |
+| --- | --- | --- |
+| the result, s | 6.2 | 4.3 |
+| awards after it: half; 90%; all, ms | 171; 294; 9,662 | 172; 295; 2,061 |
+| cold commands: missed; 99%, ms | 11; 1,317 | 11; 1,448 |
+| real processes: missed; 99%, ms | 2; 5,345 | 0; 1,752 |
+
+**The last awards missed their target of about a second,** and the day with 7 silent was not played. `RehearsalTest.alsoWithColdCommands` passed three times on 32 cores, and still fails on three.
+
 ## Wrong guesses and failures
 
 - **That a call of the desks tips the collapse on one machine.** Between the kill and the close their only reads were new watches, as the programs' were. Without them the day still collapsed, and its misses are near the 1,463 to 1,943 of earlier runs.
