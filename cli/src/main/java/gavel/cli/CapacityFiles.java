@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** Reads documents of capacity for the exchange, whose machine remembers their revisions beside its key. */
 public record CapacityFiles(Path key, Digest cluster, Consumer<String> tell) {
-    /** @param history empty if the folder cannot be used */
+    /** A document, with its history unless the folder cannot be used. */
     public record Read(CapacityDocument document, Optional<CapacityDocument.History> history) {
         public List<Listing.Lot> lots() {
             return document.lots(List.of()).stream().map(Imports.Offered::lot).toList();

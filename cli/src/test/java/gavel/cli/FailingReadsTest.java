@@ -86,7 +86,7 @@ class FailingReadsTest {
             ok(line);
             OUTPUTS.put(line, "");
         }
-        for (String line : OUTPUTS.keySet()) {
+        for (String line : List.copyOf(OUTPUTS.keySet())) {
             ASKED.clear();
             OUTPUTS.put(line, ok(line));
             ASKED.forEach(route ->
@@ -115,10 +115,11 @@ class FailingReadsTest {
     @Test
     void norDoesAFile() throws IOException {
         List<Path> used;
-        try (Stream<Path> all = Stream.concat(
-                Files.list(folder),
-                Files.list(cluster.folder().exchangeKeyFile().getParent()))) {
-            used = all.filter(path -> String.valueOf(path.getFileName())
+        try (Stream<Path> inputs = Files.list(folder);
+                Stream<Path> besideTheKey =
+                        Files.list(cluster.folder().exchangeKeyFile().getParent())) {
+            used = Stream.concat(inputs, besideTheKey)
+                    .filter(path -> String.valueOf(path.getFileName())
                             .matches(".*\\.(csv|xml|key)|\\.gavel-.*|capacity-documents"))
                     .toList();
         }

@@ -96,6 +96,7 @@ class OfferedTermsTest extends Market {
         ok("exchange amend elsewhere %s --key %s", offer(5, 40), copy);
         assertThat(refused("exchange amend elsewhere %s", offer(4, 30))).contains("--newer");
         assertThat(ok("auction lots --csv")).contains(",40,");
+        ok("exchange cancel elsewhere --reason Done");
     }
 
     @Test
@@ -118,6 +119,7 @@ class OfferedTermsTest extends Market {
             assertThat(ok("exchange amend dropped %s", offer(2, 70))).contains("2 lots", "70 MW");
         }
         assertThat(ok("auction lots --csv")).contains(",70,").doesNotContain(",100,");
+        ok("exchange cancel dropped --reason Done");
     }
 
     @Test
