@@ -27,11 +27,19 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | **Bids, the close and the result** | |
 | [Dated entries](dated-entries.md) | new listings refuse plain, undated and conditional entries, and a mark is only a label |
 | [Late orders](late-orders.md) | an order that voids bids gets no vote from 10 s after their close |
+| [Sightings](sightings.md) | holders prove an urgent order's age, so it outlasts a long outage |
 | [Slots and lanes](slots-and-lanes.md) | a slot is the bid's hash, and each validator has its own chain of batches |
 | [Lanes, or the leader's log](lanes-or-log.md) | lanes stay: a leader is quicker, but its death shuts everyone out |
 | [Ticks](ticks.md) | one message and one sync carry a batch, votes and acks, and the network sets the pace |
 | [Shorter ticks at the peak](shorter-ticks.md) | traces of every tick, later aims, and what was taken off the critical path |
 | [The oldest first](oldest-first.md) | past capacity entries wait in order, and the lanes keep abreast |
+| [A slow survivor](slow-survivor.md) | who goes first on full cores, and how a validator that every quorum waits for leaves its clients to its peers |
+| [Backing off](backing-off.md) | how validators time their repeats |
+| [The last seconds](last-seconds.md) | what fills a validator then, checks that tripled under load, and a lone secret in the vector's lanes |
+| [One budget](one-budget.md) | all that a waiting client sends is paid for in one place |
+| [One timer](one-timer.md) | the rival design, which missed more bids |
+| [The pace of reads](pace-of-reads.md) | one rule for further requests, and no new watch around a close |
+| [The test of a crowd](crowd.md) | hundreds of clients under drawn faults, judged by counts |
 | [Slow rounds](slow-rounds.md) | a slow disk or voter lengthens a round without shrinking it, and a bid that was held up keeps its place |
 | [One budget for reads](read-budget.md) | handshakes, reads and pushes share what bids leave, and readers take no bidder's connection |
 | [Cold commands in the rush](cold-commands.md) | a command reads once however slow the cluster is, and a laggard sheds its new clients |
@@ -92,9 +100,12 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Workers](workers.md) | a pool for each priority |
 | [JVM flags](jvm.md) | G1, and less inlining |
 | [Warming up](warm-up.md) | practice auctions after each start |
+| [Late practice](late-practice.md) | a process that starts in the rush practises the close on idle cores |
 | [The layout](layout.md) | modules and packages, each with one job |
 | **Clients** | |
 | [One order](one-order.md) | a counter orders a folder's instructions, dates keep their starts, and a change stays with its bid |
+| [Tied changes](tied-changes.md) | a change names its bid, and the tally finds that in a late book |
+| [Traders' open cases](traders-open-cases.md) | the attempts and arguments for those that stay open |
 | [Funds on totals](funds-on-totals.md) | funds are judged on totals, with and without each book in doubt |
 | [Placing again](placing-again.md) | what `bid again` may copy from a cancelled listing |
 | [No instruction without the time](no-instruction-without-the-time.md) | a command waits for the validators' time, and seals once |
