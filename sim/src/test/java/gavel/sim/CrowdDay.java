@@ -111,7 +111,7 @@ final class CrowdDay {
         return Stream.of(faults.split("\\+")).map(Fault::parse).toList();
     }
 
-    /** At most seven validators fail or lie, so a quorum works, and takes under 400 ms for a vote. */
+    /** At most seven validators fail or lie, so a quorum works. Something always slows it. */
     static List<Fault> draw(long seed) {
         Dice dice = new Dice(seed).fork();
         List<Fault> faults = new ArrayList<>();
