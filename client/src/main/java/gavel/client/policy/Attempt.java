@@ -57,7 +57,7 @@ final class Attempt implements Errands.Listener {
 
     @Override
     public void onNotice() {
-        notices++;
+        route.copiesTaken += notices++ == 0 && isCopy() ? 1 : 0;
         delivery.trail.note("notice", route.validator);
         delivery.onNotice(this);
     }
@@ -132,7 +132,12 @@ final class Attempt implements Errands.Listener {
         }
     }
 
+    private boolean isCopy() {
+        return choosy && wave > 1;
+    }
+
     private void end() {
+        route.copiesTaken -= notices > 0 && isCopy() ? 1 : 0;
         replied = true;
         repliedNs = routes.transport().monotonicNs();
         route.used(-asked.size(), repliedNs);

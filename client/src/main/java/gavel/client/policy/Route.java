@@ -41,6 +41,9 @@ final class Route {
     /** Whether it has turned a bid away since its last receipt, and others have yet to be asked. */
     boolean hasHadItsTurn;
 
+    /** The copies of held bids that it has taken, and has yet to answer. */
+    int copiesTaken;
+
     private State state = State.CLOSED;
     private Grade blame = Grade.GOOD;
     private long blamedNs;

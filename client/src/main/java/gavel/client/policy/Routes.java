@@ -298,10 +298,14 @@ public final class Routes {
         return expectedMs > BUSY_MS && transport.monotonicNs() - outlookNs < Route.HEARSAY_NS;
     }
 
-    /** Whether a validator that answers has a bid, and the latest to take one said that receipts are very slow. */
+    /**
+     * Whether a validator that answers has a bid, and the latest to take one said that receipts are very slow. Slow ones refuse copies,
+     * so it takes two that sit on none.
+     */
     boolean isHeldInASlowCluster() {
         long nowNs = transport.monotonicNs();
         return TimeUnit.MILLISECONDS.toNanos(expectedMs) > Budget.SLOW_NS
+                && count(route -> route.isOpen() && !route.isSilent(nowNs) && route.copiesTaken == 0) > 1
                 && count(route -> route.isOpen() && route.entriesInFlight() > 0 && !route.isSilent(nowNs)) > 0;
     }
 

@@ -79,6 +79,10 @@ final class Waiter {
         boolean mayDial = !makesDo
                 && (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes))
                 && !routes.isServedSlowly();
+        if (attempts.mayBeWithLiarsAlone(routes)) {
+            // They would name all but their fellows, and so choose whom it dials.
+            routes.all().stream().filter(route -> !route.isLinked()).forEach(route -> route.setNamed(false, nowNs));
+        }
         boolean cornered = !makesDo && attempts.isCornered(routes);
         if (!isHeld()
                 || (holders <= routes.expendable()
