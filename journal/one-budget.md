@@ -34,3 +34,39 @@ Each had a rule of its own, and none knew of the others.
 - **Nothing hurries after the close.** A held bid waits for the cut, and a connected client dials nobody for 3 s.
 
 `Budget.count` gives what it has let go by use, and a load host logs the sums.
+
+## What it gains
+
+[The crowd](crowd.md) has the days in simulated time. These are its first runs, with seven killed and 1,113 timely bids. The policy before is 7.0.0's, without the budget.
+
+| validators are apart, each way | before: missed; requests before the close; after it | with the budget |
+| --- | --- | --- |
+| 120 ms | 37; 2,335; 245 | 21; 1,819; 54 |
+| 240 ms * | 162; 2,805; 622 | 93; 2,208; 155 |
+| 8 ms, and one survivor's packets cost 12 times more | 60; 1,749; 207 | 53; 1,627; 174 |
+| 60 ms, with six sitters and none killed | 70; 1,957; 410 | 45; 1,968; 242 |
+
+\* With an earlier form of the rule for second copies.
+
+On 21 machines the day with restarts had missed 6,556 bids. With the budget, and the round's other changes up to then, it did not collapse: 2 were missed, apart from 4,161 at one load host whose cores were full all day. The day with liars missed none.
+
+On one machine, with two of seven killed and a survivor that runs 15% of the time, it missed 2,768 and 1,719 of about 3,700 bids. Its survivors received 8,200 and 8,400 entries. Other work shared those cores, and the median wait was up to 850 ms before any fault.
+6.0.0 had missed 1,943 and 1,463 on idler cores, with 10,900 entries, and was not run beside it. **So the budget alone does not save a day with one starved survivor.**
+
+## What failed
+
+| tried | result |
+| --- | --- |
+| a copy is taken if the validator's receipts take less than the bid's whole age, not half | Sitters in a slow cluster cost 37 bids, not 45. But a validator's figure lags while the cluster slows, so lanes took 1.7 requests for each bid |
+| a refusal tells the validator's exact wait, and the next copy follows when that has passed | The wait has grown by then, so the copies went on being refused. A second copy now costs a second |
+| a second copy in place of pings, after two late notices | It was blamed for 118 handshakes on a crowded day with seven silent, against 41 in 6.0.0. Without it there were 114, so that guess was wrong, and the cause is not known. Another seed had 1 |
+| dialling at a close when all connections sit on copies | Alone it saved nothing: the liars had named every honest validator, so each dial went to a fellow liar. With their names ignored, bids that were kept out went from 4 and 2 to none |
+
+A plain bucket of tokens was not built. To pass four liars it must hold four copies, and most clients have no more than that to spend in the last two seconds.
+
+## What stands in the way
+
+- **A late bid must still ask each of its connections once,** by 400 ms before the close, since a sitter looks like a slow cluster. That is 500 to 900 copies beside 1,113 bids, and they reach a starved survivor too. Packets therefore rise by 18% when the delay doubles, against 51% in 6.0.0.
+- **Sitters in a slow cluster keep out bids of the last second.** So do liars that refuse copies, if they have all of a client's connections.
+- Further notices are as they were, and fall only with the copies. `Outage` and `Redials` still have gaps of their own, above the budget.
+- The budget adds about 250 lines. It replaced the dials' own ration and the memory of refusals, and no class.

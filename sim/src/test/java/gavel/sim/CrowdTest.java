@@ -47,7 +47,8 @@ class CrowdTest {
             value = "more bids are still waiting at the last moment for their copies, and get more notices",
             withExceptions = AssertionError.class)
     void packetsDoNotRiseWhenTheDelayIsDoubled() {
-        assertThat(play("kill7+delay240").packets()).isLessThanOrEqualTo(play("kill7+delay120").packets());
+        assertThat(play("kill7+delay240").packets())
+                .isLessThanOrEqualTo(play("kill7+delay120").packets());
     }
 
     @Test
