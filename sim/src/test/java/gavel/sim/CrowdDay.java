@@ -95,7 +95,7 @@ final class CrowdDay {
         Arrays.stream(days)
                 .parallel()
                 .map(day -> {
-                    String[] parts = day.split(":");
+                    String[] parts = day.split(":", -1);
                     long seed = Long.parseLong(parts[parts.length - 1]);
                     List<Fault> faults = parts.length == 1 ? draw(seed) : parse(parts[0]);
                     return "%s:%d %s"
