@@ -177,10 +177,14 @@ public final class Routes {
         long slowNs = isSlow() ? Math.min(Math.min(expectedNs, untilCloseNs) / 2, Budget.SLOW_NS) : 0;
         slowNs = untilCloseNs <= 0 && (isBusy() || isSlow()) ? Budget.SLOW_NS : slowNs;
         long nowNs = transport.monotonicNs();
-        // A crash that resets connections leaves no silent ones, and its survivors are short of time.
-        boolean hasCrashed = untilCloseNs < PEAK_NS && count(route -> route.hasJustBroken(nowNs)) > 0;
-        long thinnedNs = hasCrashed ? Math.min(Math.abs(untilCloseNs) / 3, trustNs()) : 0;
+        long thinnedNs = hasSeenACrash(untilCloseNs) ? Math.min(Math.abs(untilCloseNs) / 3, trustNs()) : 0;
         return Math.max(Math.max(notice.ns(roundTripNs, nowNs), thinnedNs), Math.max(busyNs, slowNs));
+    }
+
+    /** One that resets connections leaves no silent ones, and in the peak its survivors are short of time. */
+    private boolean hasSeenACrash(long untilCloseNs) {
+        long nowNs = transport.monotonicNs();
+        return untilCloseNs < PEAK_NS && count(route -> route.hasJustBroken(nowNs)) > 0;
     }
 
     long calmNoticeNs() {
@@ -312,6 +316,9 @@ public final class Routes {
     /** Whether they have no time for standbys. In the last seconds the load grows faster than outlooks can tell. */
     boolean isStrained(long untilCloseNs) {
         long ageNs = transport.monotonicNs() - outlookNs;
+        if (hasSeenACrash(untilCloseNs)) {
+            return true;
+        }
         // One that has just stalled tells of a longer wait by itself, and that is when standbys pay.
         return untilCloseNs < PEAK_NS
                 ? Math.min(expectedMs, earlierMs) > STRAINED_AT_THE_PEAK_MS && ageNs < Route.HEARSAY_NS
