@@ -29,7 +29,7 @@ Each had a rule of its own, and none knew of the others.
 | a dial near a close, beyond five connections | 4 to 16 s, paid afterwards | it waits |
 
 - **A validator's word keeps copies only from itself.** Its first notice, its refusal and its last receipt each say how slow it is. It gets no copy until the bid has waited a quarter longer, or 2 s have passed.
-- **A connection that has just broken counts among the five.** It also lets a notice take a third of the time that is left, up to 290 ms, since a crash that resets leaves no silent validators.
+- **A connection that has just broken counts among the five.** It also lets a notice take a third of the time that is left, up to 290 ms, since a crash that resets leaves no silent validators. In the last 8 s it stops standbys too, as [the rival design](one-timer.md) found best.
 - **A first request is not refused while the budget is tight,** and a first retry goes as a datagram.
 - **Nothing hurries after the close.** A held bid waits for the cut, and a connected client dials nobody for 3 s.
 
@@ -63,6 +63,8 @@ On one machine, with two of seven killed and a survivor that runs 15% of the tim
 | dialling at a close when all connections sit on copies | Alone it saved nothing: the liars had named every honest validator, so each dial went to a fellow liar. With their names ignored, bids that were kept out went from 4 and 2 to none |
 
 A plain bucket of tokens was not built. To pass four liars it must hold four copies, and most clients have no more than that to spend in the last two seconds.
+
+Keeping copies from named laggards is how the rival design spared a starved survivor: it missed 0, 10 and 0 bids where the budget missed 54, 98 and 124. That was not taken over, since a liar's names could then keep copies from honest validators, and there was no time to test a safe form.
 
 ## What stands in the way
 
