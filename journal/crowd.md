@@ -5,7 +5,7 @@ Each packet and each request has a price. A seed draws up to seven faulty valida
 
     java -cp ... gavel.sim.CrowdDay 41 42 kill7+crowded45:1
 
-A day takes about 20 s of one core. `CrowdTest` has a few, chosen away from the cliffs, where any change to the core moves the count.
+A day takes about 20 s of one core. `CrowdTest` has a few.
 
 ## What it shows
 
@@ -24,7 +24,7 @@ Each cell is timely bids missed, of about 1,100; the clients' packets, which are
 | `silent7+cold300+crowded20` | not run | 491; 29,156; 4,165 | 451; 28,655; 3,854 |
 | 24 drawn days, in all | not run | 18; 130,000; 65 | 27; 120,000; 142 |
 
-The first day is at the cliff: after other changes to the core, the budget missed 8 there. It was therefore left out of `CrowdTest` as a test of misses.
+The first day is at the cliff: after other changes to the core, the budget missed 8 there. It misses none since a crash stops standbys.
 
 The drawn days found that [liars chose whom a cornered client dialled](bugs/liars-choose-the-dial.md). Day 13, with one sitter and six others faulty, still keeps one bid out, and was not traced.
 

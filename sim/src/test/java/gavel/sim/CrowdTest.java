@@ -15,10 +15,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CrowdTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void nobodyIsKeptOutOnADrawnDay(long seed) {
+    void noTimelyBidIsMissedOnADrawnDay(long seed) {
         List<Fault> faults = CrowdDay.draw(seed);
 
-        assertThat(CrowdDay.play(faults, seed).keptOut()).as("%s", faults).isZero();
+        assertThat(CrowdDay.play(faults, seed).missed()).as("%s", faults).isZero();
     }
 
     /** The last keeps 62 bids out of 6.0.0, whose clients go on asking the liar. */
@@ -26,6 +26,15 @@ class CrowdTest {
     @ValueSource(strings = {"kill7+crowded20", "stall6", "busy1+blip1300"})
     void noTimelyBidIsMissed(String faults) {
         assertThat(play(faults).missed()).isZero();
+    }
+
+    /** The survivors have room for the bids, but not for twice their packets. */
+    @Test
+    void sevenCrashesStartNoCollapse() {
+        Outcome day = play("kill7+crowded36");
+
+        assertThat(day.missed()).isZero();
+        assertThat(day.handshakes()).isLessThan(Rush.CLIENTS / 10);
     }
 
     /** The survivors have no room for all the bids. A client in 6.0.0 dials once, on average. */
