@@ -104,6 +104,11 @@ final class Waiter {
         long sinceNs = transport.monotonicNs() - askedNs;
         long leftNs = delivery.deadline.untilCloseNs() + sinceNs;
         long gapNs = routes.outage.gapNs(troubleNs(), leftNs - routes.trustNs(), transport.random());
+        int dialling = routes.count(Route::isLinked);
+        if (routes.count(Route::isOpen) == 0 && dialling > 0 && dialling <= routes.expendable()) {
+            // All that it has dialled may be gone, and so may the next few.
+            gapNs = Math.min(gapNs, Math.max(2 * routes.handshakeNs(), leftNs / (routes.expendable() + 1)));
+        }
         long waitNs = Math.min(gapNs, untilLastCallNs(leftNs)) - sinceNs;
         long untilWorthNs = attempts.holders() > 0 ? delivery.untilWorthACopyNs() : 0;
         delivery.rest(untilWorthNs > 0 ? Math.min(waitNs, untilWorthNs) : waitNs, () -> {
