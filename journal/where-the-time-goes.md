@@ -386,3 +386,9 @@ One run each, with AVX-512 on all machines. The budget was at 4145b8f6a, and the
 
 The budget was kept. **The first load host of the restarts' group was itself overloaded.** It ran at about half the others' speed, had the busiest account and 55,000 rows, and had under 0.2 core idle from -40 s on.
 Its busiest desk fell over 4 s behind, so 980 of its bids were passed over, which fails the check of progress. That shows what a trader's own full machine costs it, and says nothing of either design.
+
+## The thirteenth question
+
+Does the day with restarts now miss no bid, three times in turn with 6.0.0 on the same machines? What do a survivor at half speed, lost disks, slow and isolated validators, liars and a calm day give, with new seeds?
+And how do the two releases compare on the bare days with no quorum and with four times the bids? Three groups of machines play those side by side.
+So that no half-speed load host again has the busiest account, the four quickest of each real group get the first four slices, for both releases.
