@@ -34,3 +34,6 @@ A first design could stop the log. An earlier attempt with no proof waits for th
 
 Holders that never reach each other have only their own word. If the quorum that returns has fewer than 7 who own to it, the order is lost: say 14 held it, 7 stay down, and one lies or has lost its disk (`HeldBarsTest.norCanAHolderThatLiesLoseIt`).
 That quorum sees just what it would if 6 liars had been handed a backdated order. Only the exchange's second round would tell the two apart.
+
+A [second reader](bugs/later-amendment-displaces-a-proved-one.md) found no stopped log and no way to make an order up later, but two ways to lose one. One is fixed.
+It also found the late choice wider than it looks. Votes in time were for a few blocks at one height, and needed eight honest validators up. Sightings need one, and cover all 256 orders of a key and kind. So after a deep outage, liars can pick among them.

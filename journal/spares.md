@@ -162,6 +162,6 @@ No, if it is to bring a quorum back. Take two runs. In the first, 6 liars and 8 
 The liars of the first run act as their namesakes do in the second, so the spare and the other 13 see the same in both. They must give a result in the second, or spares are of no use, and so they give one without the bid in the first.
 Only a spare that had stored the bid before the ack could tell. That is a second replica of every shard, on the path of every receipt.
 
-One build had a spare hear 14 others. `LiarInATakeoverTest.noResultLacksThemIfItLies` then passed, and the same shard with no liar never settled. It was reverted.
+One build had a spare hear 14 others. `LiarInATakeoverTest.noResultLacksThemIfItLies` then passed, and the same shard with no liar never settled. It was reverted. An independent reader has checked this argument.
 
 Since H was written, a running machine [hands over its urgent orders too](bugs/moved-process-drops-held-orders.md), and two successors [do not wait for each other](bugs/two-successors-wait.md).

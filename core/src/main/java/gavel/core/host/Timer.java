@@ -304,7 +304,7 @@ public enum Timer {
     /** How far ahead an order may be dated, unless the root signs it. The ledger forgets orders by their dates, and then takes no earlier one. */
     ORDER_AHEAD(ofSeconds(60)),
 
-    /** How long after a close an order that voids bids there still gets votes. Its date is only the exchange's word. */
+    /** How long after a close an order that voids bids there may first be seen. Its date is only the exchange's word. */
     ORDER_AFTER_CLOSE(ofSeconds(10)),
     /**
      * How long a peer that sent false work is ignored. Such work then takes a thousandth of a worker, and a repaired

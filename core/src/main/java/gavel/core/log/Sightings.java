@@ -120,6 +120,10 @@ final class Sightings {
 
     /** @param onProof runs if an order's age has been proved, or proved to be greater */
     void onMessage(Peer from, LogMessage.Sighted message, Runnable onProof) {
+        if (!isAsTold(message.orders())) {
+            checking.caught(from);
+            return;
+        }
         isAsked |= !message.orders().isEmpty();
         List<News> news = message.orders().stream()
                 .filter(seen -> ofHeld.containsKey(seen.order())
@@ -153,6 +157,18 @@ final class Sightings {
                 onProof.run();
             }
         });
+    }
+
+    /** Whether each order and each of its witnesses comes once. Otherwise a liar could have its own signatures checked without end. */
+    private static boolean isAsTold(List<Seen> orders) {
+        return orders.stream().map(Seen::order).distinct().count() == orders.size()
+                && orders.stream()
+                        .allMatch(seen -> seen.by().stream()
+                                        .filter(it -> it.atNs() < Long.MAX_VALUE)
+                                        .map(Sighting::validator)
+                                        .distinct()
+                                        .count()
+                                == seen.by().size());
     }
 
     private void tell(List<Digest> racing) {

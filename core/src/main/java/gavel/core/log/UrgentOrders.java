@@ -23,9 +23,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +70,9 @@ final class UrgentOrders {
 
         /** The round of sightings in which it was last within the limit. */
         long round;
+
+        /** The stored amendments that {@linkplain #replaces replace} it. It stays in case they all become overdue. */
+        final List<Held> replacers = new ArrayList<>();
 
         Held(Verified<?> verified, Order order, Source source, long since) {
             this.since = since;
@@ -112,19 +119,29 @@ final class UrgentOrders {
             return;
         }
         Held fresh = held(verified, order);
-        List<Held> replaced =
-                stored.stream().filter(old -> replaces(fresh, old)).toList();
-        List<Held> rivals = stored.stream()
-                .filter(old -> sharePlaces(fresh, old) && !replaced.contains(old))
-                .toList();
-        if (rivals.size() < MAX_HELD
-                && rivals.stream().mapToInt(old -> old.verified.bytes()).sum() < MAX_HELD_BYTES
+        List<Held> rivals =
+                stored.stream().filter(old -> sharePlaces(fresh, old)).toList();
+        List<Held> replaced = hasPlace(rivals.stream())
+                ? List.of()
+                : rivals.stream()
+                        .filter(old -> isReplaced(old) || (replaces(fresh, old) && !isOverdue(fresh)))
+                        .toList();
+        if (hasPlace(rivals.stream().filter(old -> !replaced.contains(old)))
                 && held.stream().noneMatch(other -> replaces(other, fresh) || hasWaitedFor(other, order))) {
             held.add(fresh);
             keep(fresh);
             STORED.put(store, order, placeOf(order));
             replaced.forEach(this::forget);
         }
+    }
+
+    private static boolean hasPlace(Stream<Held> rivals) {
+        IntSummaryStatistics bytes = rivals.mapToInt(it -> it.verified.bytes()).summaryStatistics();
+        return bytes.getCount() < MAX_HELD && bytes.getSum() < MAX_HELD_BYTES;
+    }
+
+    private boolean isReplaced(Held it) {
+        return it.replacers.stream().anyMatch(later -> !isOverdue(later));
     }
 
     /** For this validator's next machine, in an order that a restart keeps. */
@@ -224,15 +241,19 @@ final class UrgentOrders {
     }
 
     List<Verified<?>> all() {
-        return held.stream().<Verified<?>>map(it -> it.verified).toList();
+        return held.stream()
+                .filter(it -> !isReplaced(it))
+                .<Verified<?>>map(it -> it.verified)
+                .toList();
     }
 
     /** Whether a held order must come before this block. */
     boolean precede(Body body) {
         Optional<Digest> topic = held.isEmpty() ? Optional.empty() : topicOf(body);
         return held.stream()
-                .anyMatch(it -> ((racesWith(body, it.order) && (!isOverdue(it.order) || awaitsProof(it)))
+                .anyMatch(it -> ((racesWith(body, it.order) && (!isOverdue(it) || awaitsProof(it)))
                                 || (overtakes(body, topic, it.order, it.topic) && !givesWay(it, body)))
+                        && !isReplaced(it)
                         && !isBeingRevoked(it.order));
     }
 
@@ -242,14 +263,14 @@ final class UrgentOrders {
         return isPostdated(order)
                 || isOverdue(order)
                 || held.stream()
-                        .anyMatch(it -> isOverdue(it.order)
+                        .anyMatch(it -> isOverdue(it)
                                 && overtakes(body, topicOf(body), it.order, it.topic)
                                 && !givesWay(it, body));
     }
 
     /** An overdue order waits for a cut, and that cut for any order whose age is proved. So such a one may overtake it. */
     private boolean givesWay(Held it, Body body) {
-        return isOverdue(it.order)
+        return isOverdue(it)
                 && body.order()
                         .filter(other -> isLateAt(other, host.wallNs()) && !isOverdue(other))
                         .isPresent();
@@ -298,13 +319,18 @@ final class UrgentOrders {
     /** Forgets those that are logged, or can no longer take effect. */
     void dropSpent() {
         held.clear();
-        for (Held it : List.copyOf(stored)) {
+        Set<Held> spent = new HashSet<>();
+        for (Held it : stored) {
             if (takesEffect(it.order)) {
                 held.add(it);
             } else if (!mayYetTakeEffect(it.order)) {
-                forget(it);
+                spent.add(it);
             }
         }
+        stored.stream()
+                .filter(it -> spent.contains(it) || it.replacers.stream().anyMatch(spent::contains))
+                .toList()
+                .forEach(this::forget);
     }
 
     private Held held(Verified<?> verified, Order order) {
@@ -313,6 +339,8 @@ final class UrgentOrders {
 
     private void keep(Held it) {
         it.round = sightings.rounds();
+        stored.stream().filter(other -> replaces(other, it)).forEach(it.replacers::add);
+        stored.stream().filter(other -> replaces(it, other)).forEach(other -> other.replacers.add(it));
         stored.add(it);
         sightings.hold(it.subject);
     }
@@ -320,6 +348,7 @@ final class UrgentOrders {
     private void forget(Held it) {
         held.remove(it);
         stored.remove(it);
+        stored.forEach(other -> other.replacers.remove(it));
         if (stored.stream().noneMatch(other -> other.subject.equals(it.subject))) {
             sightings.forget(it.subject);
         }
@@ -379,7 +408,15 @@ final class UrgentOrders {
     }
 
     private boolean isOverdue(Order order) {
-        return isLateAt(order, host.wallNs()) && isLateAt(order, sightings.provedNs(order.subject()));
+        return isOverdue(order, order::subject);
+    }
+
+    private boolean isOverdue(Held it) {
+        return isOverdue(it.order, () -> it.subject);
+    }
+
+    private boolean isOverdue(Order order, Supplier<Digest> subject) {
+        return isLateAt(order, host.wallNs()) && isLateAt(order, sightings.provedNs(subject.get()));
     }
 
     /** Whether that time is past the limit of some close that it would reach. */
