@@ -32,7 +32,7 @@ A second change names the first one's entry, and has that entry's line in its he
 ## What it costs
 
 - A change is one entry again, with no further round trip. Before, it took one for each other bid on its lot and one more, and up to three round trips.
-- A validator keeps 24 more bytes for a tied change, and none for other entries: a member's mark lies where its revision was kept twice.
+- A validator keeps 24 more bytes for a tied change, and none for other entries: a member's mark lies where its revision was kept twice, and half of another's in bits that were free.
 - The close looks up two sweeps for each tied change. Only a lot where a book has come between is judged again, in one job, with a few objects for each of that key's bids there. My first version had them for withdrawals too, which no allowance bounds, and hashed what a sender chooses.
 - Validators hold deposits by the lines in the headers. After such a race they can hold the wrong step's, and the tally decides.
 - After such a race a folder skips no earlier books until the next whole one.

@@ -7,12 +7,20 @@ class Era {
   /** By line, as are the bids. */
   rows = new Map<string, Word>();
   bids = new Map<string, Word>();
+  /** Each line's last bid that is not tied. */
+  untied = new Map<string, Word>();
   /** By a change's name for its bid. */
   found = new Map<string, Line>();
   taken = new Set<string>();
 }
 
 const isNamed = ({ mark = NO_MARK }: Word) => !mark.startsWith("000000");
+
+/** Of most marks the tally keeps only the first half. */
+const labelOf = ({ mark = NO_MARK }: Word) => mark.slice(0, 8);
+
+const ownLine = (change: Word, seen: number) =>
+  lineOf((BigInt(`0x${lineDigits(change.line)}`) ^ (BigInt(seen) << 64n)).toString(16).padStart(32, "0"));
 
 const asksTheSame = (a: Word, b: Word | undefined) =>
   a.amountCents !== undefined && a.amountCents === b?.amountCents && (a.megawatts ?? 0) === (b.megawatts ?? 0);
@@ -37,9 +45,12 @@ function follow(change: Word, seen: number, bid: Word | undefined, then: Era, no
     there &&
     (areNamed(there)
       ? there.mark !== change.mark
-      : [...then.bids].some(([digits, old]) => digits !== lineDigits(line) && asksTheSame(there, old)));
-  const own = BigInt(`0x${lineDigits(change.line)}`) ^ (BigInt(seen) << 64n);
-  return isAnothers ? lineOf(own.toString(16).padStart(32, "0")) : line;
+      : [...then.bids].some(
+          ([digits, old]) =>
+            digits !== lineDigits(line) &&
+            (asksTheSame(there, old) || (isNamed(there) && labelOf(there) === labelOf(old))),
+        ));
+  return isAnothers ? ownLine(change, seen) : line;
 }
 
 /**
@@ -67,6 +78,10 @@ function followed<W extends Word>(words: W[], wholeBooks: W[]): W[] {
         const then = era(books.find(({ revision }) => revision <= tiedTo));
         line = now.found.get(name) ?? follow(word, tiedTo, placed.get(name), then, now);
       }
+      const last = line === word.line ? undefined : now.untied.get(lineDigits(line));
+      if (last && isNamed(last) && isNamed(word) && labelOf(last) !== labelOf(word)) {
+        line = ownLine(word, tiedTo);
+      }
     }
     const acting = line === word.line ? word : { ...word, line };
     const isInTheBook = book !== undefined && !isLater(word, book);
@@ -80,6 +95,9 @@ function followed<W extends Word>(words: W[], wholeBooks: W[]): W[] {
       placed.set(nameOf(word.line, word.revision), acting);
       if (isInTheBook) {
         now.rows.set(lineDigits(line), word);
+      }
+      if (tiedTo === undefined) {
+        now.untied.set(lineDigits(line), word);
       }
     }
   }

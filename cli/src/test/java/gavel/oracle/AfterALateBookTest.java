@@ -8,7 +8,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A lot whose lines a late book moves, and that has more than one change or more than one kind of row. */
 class AfterALateBookTest {
     @Test
-    @ExpectedToFail(value = "both changes have one line and one revision", withExceptions = AssertionError.class)
     void twoBidsThatOneFileHasChangedStayApart() {
         String changed = """
                 main> set north 30 a
@@ -22,7 +21,6 @@ class AfterALateBookTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the change follows a row that is gone", withExceptions = AssertionError.class)
     void aChangeSparesABidThatHasTakenItsRowsLine() {
         String moved = """
                 main> set north 30 a
@@ -47,7 +45,6 @@ class AfterALateBookTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the row's amount is looked at", withExceptions = AssertionError.class)
     void aChangeSparesARowThatHasAnotherBidsReference() {
         check("""
                 main> set DE 30x10 #1, DE 20x20 a #2
@@ -68,6 +65,19 @@ class AfterALateBookTest {
                 main file> withdraw DE 20x20 #2
                 arrive
                 stands DE 40x5, DE 31x10
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the new step may be the row at a new price", withExceptions = AssertionError.class)
+    void aChangeSparesAStepWithNoReferenceThatHasTakenItsRowsLine() {
+        check("""
+                main> set DE 30x10
+                other held_commit> set DE 40x5, DE 30x10
+                main> put DE 10x50 #2
+                main file> withdraw DE 30x10 #1
+                arrive
+                stands DE 40x5, DE 10x50
                 """);
     }
 }

@@ -64,6 +64,7 @@ class MovedBidsTest {
                 main> set north 30 a
                 other held_commit> set north 40 b, north 30 a
                 main> withdraw north a
+                exits 1
                 arrive
                 stands north 40
                 """);
@@ -75,6 +76,7 @@ class MovedBidsTest {
                 main> set DE 30x70
                 other held_commit> set DE 40x10, DE 30x70, north 50
                 main> replace DE 20x60
+                exits 1
                 arrive
                 stands DE 40x10, DE 20x60, north 50
                 """);
@@ -102,6 +104,7 @@ class MovedBidsTest {
                 main> set north 30 a
                 main held_commit> set north 40 b, north 30 a
                 main> withdraw north a
+                exits 1
                 arrive
                 stands north 40
                 """);

@@ -34,7 +34,23 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
         return placed;
     }
 
+    /** It leaves a line that it does not name to a bid "with another reference". */
     private Place follow(List<Instruction> earlier, Map<Instruction, Map<Tie, Place>> found) {
+        Place its = lineOfItsBid(earlier, found);
+        boolean hasGone = earlier.reversed().stream()
+                .filter(it -> it.isBook() || (it.tie().isEmpty() && it.bids().containsKey(its)))
+                .findFirst()
+                .map(it -> it.bids().get(its))
+                .filter(last -> areNamed(last) && !last.reference().equals(bid.reference()))
+                .isPresent();
+        return hasGone && !its.equals(header) ? own() : its;
+    }
+
+    private Place own() {
+        return new Place(line.lot(), "of its own " + seen + " " + header.line());
+    }
+
+    private Place lineOfItsBid(List<Instruction> earlier, Map<Instruction, Map<Tie, Place>> found) {
         Place was = source.filter(it -> it.tie().isPresent() && earlier.contains(it))
                 .map(it -> earlier.get(earlier.indexOf(it)).place())
                 .orElse(line);
@@ -65,12 +81,11 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
                                                 && rows.get(place).ask().equals(bid.ask())))
                         .findFirst());
         like.ifPresent(place -> others.put(this, place));
-        return like.orElseGet(() -> isAnothers(rows.get(was), was, earlier.subList(0, earlier.indexOf(late.getFirst())))
-                ? new Place(line.lot(), "of its own " + seen + " " + header.line())
-                : was);
+        return like.orElseGet(() ->
+                isAnothers(rows.get(was), was, earlier.subList(0, earlier.indexOf(late.getFirst()))) ? own() : was);
     }
 
-    /** "It has another reference, or asks what another line's bid did before the book." */
+    /** "It has another reference, or the amount or reference that another line's bid had before the book." */
     private boolean isAnothers(Bid row, Place place, List<Instruction> before) {
         if (row == null || areNamed(row)) {
             return row != null && !row.reference().equals(bid.reference());
@@ -81,8 +96,10 @@ record Tie(Place line, Place header, Optional<Instruction> source, Bid bid, doub
             bids.putAll(onItsLot(it.bids()));
         }
         return bids.entrySet().stream()
-                .anyMatch(old ->
-                        !old.getKey().equals(place) && old.getValue().ask().equals(row.ask()));
+                .anyMatch(old -> !old.getKey().equals(place)
+                        && (old.getValue().ask().equals(row.ask())
+                                || (!row.reference().isEmpty()
+                                        && old.getValue().reference().equals(row.reference()))));
     }
 
     private boolean areNamed(Bid row) {

@@ -1,12 +1,17 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The drafts of the requests that share a write. They are sealed together, which costs each a quarter as much. Only for a turn. */
 final class Unsealed {
@@ -21,6 +26,8 @@ final class Unsealed {
     /** Each with whether a draft sweeps it. */
     private final Map<String, Boolean> lots = new HashMap<>();
 
+    private final Map<String, Set<Map.Entry<Line, Long>>> namesByLot = new HashMap<>();
+
     private BigInteger riseCents = BigInteger.ZERO;
 
     Unsealed(OwnAuction auction) {
@@ -32,11 +39,36 @@ final class Unsealed {
         riseCents = riseCents.add(planned.riseCents().max(BigInteger.ZERO));
         List<Word> words = new ArrayList<>();
         for (Draft draft : planned.drafts()) {
-            drafts.add(lines.merge(draft.id(), draft, (earlier, later) -> later.above(earlier)));
+            drafts.add(
+                    lines.compute(draft.id(), (_, earlier) -> apart(earlier == null ? draft : draft.above(earlier))));
             owners.add(words);
             lots.merge(draft.id().lot(), draft.scope().equals(Scope.SWEEP), Boolean::logicalOr);
         }
         return words;
+    }
+
+    /**
+     * A tied change names its bid by a header's line and revision. Once a book has moved a change, bids on two lines can have one
+     * line in their headers, so they must not have one revision too.
+     */
+    private Draft apart(Draft draft) {
+        Words known = auction.store.words();
+        String lot = draft.id().lot();
+        if (draft.original().isPresent() || !known.tied().hasOvertakenChange(lot)) {
+            return draft;
+        }
+        Set<Map.Entry<Line, Long>> taken = namesByLot.computeIfAbsent(
+                lot,
+                _ -> known.lines()
+                        .words(lot)
+                        .map(word -> Map.entry(word.header(), word.precedence.revision()))
+                        .collect(Collectors.toCollection(HashSet::new)));
+        Draft free = draft;
+        while (!taken.add(Map.entry(free.header(), free.revision().value()))
+                && free.revision().value() < Revision.MOST) {
+            free = free.above(free);
+        }
+        return free;
     }
 
     /** How much more of the funds they may need. */
@@ -96,6 +128,7 @@ final class Unsealed {
         owners.clear();
         lines.clear();
         lots.clear();
+        namesByLot.clear();
         riseCents = BigInteger.ZERO;
     }
 }

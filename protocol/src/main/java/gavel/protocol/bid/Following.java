@@ -26,11 +26,22 @@ public final class Following {
      * All that the rule reads of an entry.
      *
      * @param line the one in its header
-     * @param mark read only of a tied change and of a set's member
+     * @param mark only its first half is read, unless it is a tied change's or a set's member's
      */
     public record Said(Line line, Precedence precedence, Scope scope, long mark, Content content) {
         private boolean isNamed() {
             return KeySecrets.isOfAReference(mark);
+        }
+
+        private long label() {
+            return mark >>> Integer.SIZE;
+        }
+
+        /** What shows that a row is this bid: what it asks, and its reference. */
+        private Stream<Likeness> traits() {
+            return Stream.concat(
+                    Stream.of(new Likeness(Likeness.ANY, content)).filter(_ -> content.isOpen()),
+                    Stream.of(new Likeness(label(), Content.NONE)).filter(_ -> isNamed()));
         }
     }
 
@@ -56,6 +67,10 @@ public final class Following {
     private static final class Book {
         final Precedence date;
         final Map<Line, Said> rows = new TreeMap<>();
+
+        /** Each line's last bid since then that is not tied. */
+        final Map<Line, Said> untied = new TreeMap<>();
+
         final Map<Name, Line> found = new TreeMap<>(Name.ORDER);
         final Set<Line> taken = new TreeSet<>();
         private final Map<Likeness, Deque<Line>> alike = new TreeMap<>(Likeness.ORDER);
@@ -83,15 +98,15 @@ public final class Following {
         }
     }
 
-    /** A bid that a book has ended, with the date of the book before that one. */
-    private record Ended(Precedence since, Content content, Line line) {
+    /** A trait of a bid that a book has ended, with the date of the book before that one. */
+    private record Ended(Precedence since, Likeness trait, Line line) {
         static final Comparator<Ended> BUT_FOR_ITS_LINE =
-                Comparator.comparing(Ended::since).thenComparing(Ended::content, BY_CONTENT);
+                Comparator.comparing(Ended::since).thenComparing(Ended::trait, Likeness.ORDER);
     }
 
     private final UnaryOperator<Precedence> lastBook;
     private final Map<Name, Placed> placed = new TreeMap<>(Name.ORDER);
-    private final Map<Line, Content> standing = new TreeMap<>();
+    private final Map<Line, Said> standing = new TreeMap<>();
     private final NavigableSet<Ended> ended = new TreeSet<>(Ended.BUT_FOR_ITS_LINE.thenComparing(Ended::line));
     private Book book = new Book(NO_BOOK);
 
@@ -104,7 +119,8 @@ public final class Following {
     public Line take(Said said) {
         Precedence last = lastBook.apply(said.precedence.date());
         if (!last.equals(book.date)) {
-            standing.forEach((line, content) -> ended.add(new Ended(book.date, content, line)));
+            standing.forEach(
+                    (line, bid) -> bid.traits().forEach(trait -> ended.add(new Ended(book.date, trait, line))));
             standing.clear();
             book = new Book(last);
         }
@@ -115,28 +131,41 @@ public final class Following {
         } else if (said.precedence.withdrawal()) {
             standing.remove(line);
         } else {
-            standing.put(line, said.content);
+            standing.put(line, said);
             placed.put(new Name(said.line, said.precedence.revision()), new Placed(line, said.content));
             if (isInTheBook) {
                 book.rows.put(line, said);
+            }
+            if (!(said.scope instanceof Scope.Tied)) {
+                book.untied.put(line, said);
             }
         }
         return line;
     }
 
     private Line follow(Said change, Name name) {
+        return lineOfItsBid(change, name)
+                .filter(line -> line.equals(name.line) || !hasGoneToAnother(change, line))
+                .orElseGet(() -> new Line(name.line.high() ^ name.revision, name.line.low()));
+    }
+
+    private boolean hasGoneToAnother(Said change, Line line) {
+        Said last = book.untied.get(line);
+        return last != null && last.isNamed() && change.isNamed() && last.label() != change.label();
+    }
+
+    /** Empty if the book has left it none. */
+    private Optional<Line> lineOfItsBid(Said change, Name name) {
         Placed bid = placed.getOrDefault(name, new Placed(name.line, Content.NONE));
         if (book.date.revision() <= name.revision) {
-            return bid.line;
+            return Optional.of(bid.line);
         }
         Optional<Line> row = Optional.ofNullable(book.found.get(name)).or(() -> rowLike(change, bid));
         row.ifPresent(line -> {
             book.found.put(name, line);
             book.taken.add(line);
         });
-        return row.orElseGet(() -> isAnothers(change, name, bid.line)
-                ? new Line(name.line.high() ^ name.revision, name.line.low())
-                : bid.line);
+        return row.or(() -> Optional.of(bid.line).filter(line -> !isAnothers(change, name, line)));
     }
 
     private Optional<Line> rowLike(Said change, Placed bid) {
@@ -158,9 +187,10 @@ public final class Following {
         if (row == null || (row.isNamed() && change.isNamed())) {
             return row != null && row.mark != change.mark;
         }
-        Ended like = new Ended(lastBook.apply(new Precedence(name.revision, false, Digest.ZERO)), row.content, line);
-        return row.content.isOpen()
-                && Stream.of(ended.lower(like), ended.higher(like))
-                        .anyMatch(other -> other != null && Ended.BUT_FOR_ITS_LINE.compare(other, like) == 0);
+        Precedence since = lastBook.apply(new Precedence(name.revision, false, Digest.ZERO));
+        return row.traits()
+                .map(trait -> new Ended(since, trait, line))
+                .anyMatch(like -> Stream.of(ended.lower(like), ended.higher(like))
+                        .anyMatch(other -> other != null && Ended.BUT_FOR_ITS_LINE.compare(other, like) == 0));
     }
 }

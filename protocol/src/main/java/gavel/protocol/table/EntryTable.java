@@ -41,7 +41,8 @@ public final class EntryTable {
     // the ties.
     private static final int REVISION = 0;
     private static final int LINE_AND_TWIN = 1;
-    private static final int PREVIOUS_OF_KEY = 2;
+    private static final int LABEL_AND_PREVIOUS = 2;
+    private static final long LABEL = -1L << Integer.SIZE;
 
     // A tied change's columns.
     private static final int TIED_REVISION = 0;
@@ -86,7 +87,7 @@ public final class EntryTable {
         this.salt = salt;
         this.overflow = overflow;
         this.rows = new SlotTable(SET_AND_PLACE + 1, salt, overflow);
-        this.details = new PagedRows(PREVIOUS_OF_KEY + 1, overflow);
+        this.details = new PagedRows(LABEL_AND_PREVIOUS + 1, overflow);
         this.ties = new PagedRows(MARK + 1, overflow);
         this.keys = new SlotTable(KEY_COLUMNS, salt, overflow);
         this.lines = new SlotTable(0, salt, overflow);
@@ -193,8 +194,8 @@ public final class EntryTable {
 
     /** The key's filed rows, the latest first. To begin is a search. */
     public IntStream rowsOfKey(int key) {
-        return IntStream.iterate(
-                (int) keys.get(key, LAST_ROW) - 1, row -> row != NONE, row -> (int) details.get(row, PREVIOUS_OF_KEY));
+        return IntStream.iterate((int) keys.get(key, LAST_ROW) - 1, row -> row != NONE, row ->
+                (int) details.get(row, LABEL_AND_PREVIOUS));
     }
 
     /** Of all the key's filed slots, whether or not they count. This too is a search. */
@@ -263,9 +264,12 @@ public final class EntryTable {
         return isTied(row) ? tie(row, TIED_REVISION) : details.get(row, REVISION);
     }
 
-    /** Of a member or a tied change. No rule reads another's. */
+    /** All of a member's or a tied change's, and the first half of another's, which is all that a rule reads. */
     public long mark(int row) {
-        return isTied(row) ? tie(row, MARK) : isMember(row) ? details.get(row, REVISION) : Entries.NO_MARK;
+        if (isTied(row)) {
+            return tie(row, MARK);
+        }
+        return isMember(row) ? details.get(row, REVISION) : details.get(row, LABEL_AND_PREVIOUS) & LABEL;
     }
 
     /** A conditional change's is that of a line. */
@@ -400,6 +404,7 @@ public final class EntryTable {
             details.set(row, REVISION, set == NONE ? revision : entries.mark(index));
         }
         details.set(row, LINE_AND_TWIN, pair(line, NONE));
+        details.set(row, LABEL_AND_PREVIOUS, entries.isOld() ? Entries.NO_MARK : entries.mark(index));
     }
 
     /** A copy's twin is its slot's first row, and that one's is the first with a good signature. */
@@ -409,7 +414,10 @@ public final class EntryTable {
         batch.rows()[index] = row;
         rows.set(row, KEY_LOT_AND_FLAGS, rows.get(row, KEY_LOT_AND_FLAGS) | flags);
         rows.set(row, BATCH_AND_INDEX, pair(batch.serial(), index));
-        details.set(row, PREVIOUS_OF_KEY, keys.get(key, LAST_ROW) - 1);
+        details.set(
+                row,
+                LABEL_AND_PREVIOUS,
+                (details.get(row, LABEL_AND_PREVIOUS) & LABEL) | ((keys.get(key, LAST_ROW) - 1) & ~LABEL));
         keys.set(key, LAST_ROW, row + 1L);
         if (row == first) {
             keys.set(key, TOTAL_DEPOSITS, Math.min(MOST_CENTS, totalDepositsCents(key) + depositCents(row)));

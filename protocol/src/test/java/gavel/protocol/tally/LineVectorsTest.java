@@ -186,7 +186,7 @@ class LineVectorsTest {
                         .mapToObj(LineVectorsTest::moves)
                         .filter(it ->
                                 !it.entries().stream().map(Step::line).toList().equals(it.lines()))
-                        .limit(12)
+                        .limit(30)
                         .toList());
     }
 
@@ -197,7 +197,8 @@ class LineVectorsTest {
         for (long revision = 1; revision <= 6; revision++) {
             if (revision == 1 || dice.nextInt(3) == 0) {
                 for (int line = 1; line <= 3; line++) {
-                    byte[] mark = Wire.encode((seed % 2 * (1L + (line + revision) % 4)) << 48);
+                    boolean isNamed = dice.nextInt(2) < seed % 3;
+                    byte[] mark = Wire.encode(isNamed ? (1L + (line + revision) % 4) << 48 : 0L);
                     steps.add(new Step(
                             Line.numbered(line),
                             revision,
@@ -214,6 +215,10 @@ class LineVectorsTest {
                     steps.add(
                             new Step(Line.numbered(4), revision, true, true, true, Optional.empty(), new byte[8], -1));
                 }
+            } else if (dice.nextInt(4) == 0) {
+                Line line = Line.numbered(1 + dice.nextInt(3));
+                steps.add(new Step(
+                        line, revision, false, false, false, Optional.empty(), Wire.encode(5L << 48), dice.nextInt(4)));
             } else {
                 Step bid = steps.get(dice.nextInt(steps.size()));
                 boolean ends = dice.nextInt(3) == 0;
