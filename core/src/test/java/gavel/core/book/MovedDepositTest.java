@@ -5,6 +5,7 @@ import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.slot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -34,7 +35,7 @@ class MovedDepositTest {
                 SEALER.sealBook(List.of(bid(1, BOOK, OTHER, 50), bid(2, BOOK, MOVED, 1_000)), false, random);
         Sealer.Value withdrawal = new Sealer.Value(
                 ACCOUNT, 0, Line.FIRST, CHANGE, MOVED, Optional.empty(), Money.ZERO, 0, new Scope.Tied(BID));
-        Book book = BookTest.emptyBook(1);
+        Book book = BookTest.emptyBook(Edition.V7, 1);
 
         List.of(
                         first,
