@@ -20,7 +20,7 @@ It replaces the word that went with heartbeats. The word of half of the living, 
 
 | | |
 | --- | --- |
-| the one that is told | refuses bids, standbys and the crowd's reads at once, and closes connections that would wait for a handshake. It keeps a 32nd of a core for the rest, and still takes orders and signs rolls. Near a close it makes no shares |
+| the one that is told | refuses bids, standbys and the crowd's reads at once, and closes connections that would wait [behind their own address or a crowd](bugs/laggard-shuts-out-its-monitor.md). It keeps a 32nd of a core for the rest, and still takes orders and signs rolls. Near a close it makes no shares |
 | those that tell it | tick half as often, keep their lanes going, and neither refuse entries as too slow nor copy them from lane to lane |
 | all | `Niceness` orders the threads: ticks, then bids and urgent orders, the opening, handshakes and reads, and spare time. Reads had been level with ticks. During an opening, handshakes and reads have a 32nd of the cores beside idle ones, where they had up to a sixth |
 

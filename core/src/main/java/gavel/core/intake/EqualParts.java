@@ -28,6 +28,10 @@ public final class EqualParts<K> {
         }
     }
 
+    public int parties() {
+        return sendersByParty.size();
+    }
+
     public boolean hasPartyOf(K sender) {
         return sendersByParty.containsKey(partyOf.apply(sender));
     }

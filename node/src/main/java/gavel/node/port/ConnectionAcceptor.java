@@ -43,6 +43,9 @@ final class ConnectionAcceptor implements AutoCloseable {
     private static final Duration TURN = Duration.ofNanos(500_000);
     private static final int MOST_REPLIES_PER_WRITE = 64;
 
+    /** Fewer addresses than this soon have their turns, so they must not keep out a monitor or the exchange. */
+    private static final int A_CROWD = 8;
+
     /**
      * It also counts the wait for this thread, which on busy cores has little of one. Handshakes that begin together
      * take their steps together, so a limit that a crowd outlasts fails nearly all of them, after their work is done.
@@ -120,13 +123,13 @@ final class ConnectionAcceptor implements AutoCloseable {
             @Override
             public void channelRead(ChannelHandlerContext listener, Object accepted) {
                 Channel channel = (Channel) accepted;
-                if (turnsAway.getAsBoolean() && turns.hellos().behindNs() > 0) {
+                Caller caller = new Caller(channel, loop, table, httpTable);
+                if (turnsAway.getAsBoolean() && turns.hellos().wouldWait(caller.address(), A_CROWD)) {
                     channel.unsafe().closeForcibly();
                     return;
                 }
                 channel.config().setOptions(http.childOptions());
                 channel.config().setRecvByteBufAllocator(READS);
-                Caller caller = new Caller(channel, loop, table, httpTable);
                 SslHandler handler = tls.newHandler(channel.alloc());
                 handler.setHandshakeTimeoutMillis(LONGEST_HANDSHAKE.toMillis());
                 var _ = loop.register(channel);

@@ -110,6 +110,11 @@ public final class FairQueue {
         return turns == 0 ? 0 : System.nanoTime() - busySinceNs;
     }
 
+    /** Whether a task of this party would wait behind one of its own, or for the turns of so many others. */
+    synchronized boolean wouldWait(Object party, int others) {
+        return parts.hasPartyOf(new Sender(party, party)) || parts.parties() >= others;
+    }
+
     private boolean hasRoom(Sender sender, int taskWeight) {
         if (weight + taskWeight <= mostWeight) {
             return true;

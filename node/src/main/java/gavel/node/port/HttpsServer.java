@@ -195,7 +195,7 @@ public final class HttpsServer implements AutoCloseable {
         moves = inThisShard;
     }
 
-    /** A new connection that would have to wait for its handshake is then closed at once, so that its client tries another validator. The condition is for any thread. */
+    /** A new connection whose handshake would wait behind its own address or a crowd is then closed at once, so that its client tries another validator. The condition is for any thread. */
     public void turnAwayWhile(BooleanSupplier condition) {
         acceptor.turnAwayWhile(condition);
     }

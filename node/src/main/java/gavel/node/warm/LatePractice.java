@@ -14,12 +14,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a process can practise when a close is too near for its {@link WarmUp}. The real bids get their own code
  * compiled, but nothing would run the code of a close until all depends on it. See journal/late-practice.md.
  */
 final class LatePractice {
+    private static final Logger LOG = LoggerFactory.getLogger(LatePractice.class);
+
     /** With less time, the compiler would still be working off the practice at the close. */
     private static final Duration NEEDS = Duration.ofSeconds(20);
 
@@ -39,7 +43,7 @@ final class LatePractice {
 
     /** Returns false at once if there is no time for it, and otherwise true at the peak. */
     static boolean hold(Warming monitor, BiFunction<Seat, Host, Host> wrap, DoubleSupplier idleCores)
-            throws InterruptedException, ExecutionException {
+            throws InterruptedException {
         if (monitor.closesWithin(NEEDS)) {
             return false;
         }
@@ -47,6 +51,8 @@ final class LatePractice {
             var _ = WarmUp.nicely(() -> new LatePractice(monitor).practise(wrap, idleCores));
         } catch (CancellationException _) {
             // What it has done still helps.
+        } catch (ExecutionException e) {
+            LOG.warn("the practice of a close failed, so this close will be slower", e);
         }
         while (monitor.closesWithin(Monitor.NEAR_A_CLOSE) && !monitor.closesWithin(PEAK)) {
             Thread.sleep(WarmUp.POLL);

@@ -7,12 +7,15 @@ import gavel.node.LocalRoster;
 import gavel.node.net.Site;
 import gavel.protocol.file.PinnedTrust;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -76,8 +79,40 @@ class HandshakeStormTest {
         }
     }
 
+    /** A monitor that finds the process dead would restart the one that every quorum needs. */
+    @Test
+    void itStillLetsOtherAddressesInUntilACrowdWaits(@TempDir Path folder) throws Exception {
+        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+        String host = site.listenHost();
+        int port = site.endpoint(site.self()).apiPort();
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
+        byte[] hello = hello(tls);
+        try (HttpsServer server = new HttpsServer(site)) {
+            server.turnAwayWhile(() -> true);
+            server.listen(_ -> {}, _ -> {});
+            server.budget().follow(_ -> 1e-9, () -> 0);
+            LocalRoster.await(
+                    "the budget is spent, and a connection is closed",
+                    () -> isClosedUnanswered(host, port, hello)
+                            && server.budget().cores() < 1
+                            && IntStream.range(0, 20).allMatch(_ -> isClosedUnanswered(host, port, hello)));
+
+            assertThat(isClosedUnanswered(host, port, hello, 2)).isFalse();
+            AtomicInteger next = new AtomicInteger(3);
+            LocalRoster.await(
+                    "a new address is turned away",
+                    () -> isClosedUnanswered(host, port, hello, next.getAndIncrement()));
+        }
+    }
+
     private static boolean isClosedUnanswered(String host, int port, byte[] hello) {
-        try (Socket socket = new Socket(host, port)) {
+        return isClosedUnanswered(host, port, hello, 1);
+    }
+
+    /** {@code from} numbers the loopback's addresses. */
+    private static boolean isClosedUnanswered(String host, int port, byte[] hello, int from) {
+        try (Socket socket = new Socket(host, port, InetAddress.ofLiteral("127.0." + from), 0)) {
             socket.setSoTimeout(50);
             socket.getOutputStream().write(hello);
             return socket.getInputStream().read() < 0;

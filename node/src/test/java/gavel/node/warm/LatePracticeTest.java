@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 class LatePracticeTest {
     private final AtomicInteger validators = new AtomicInteger();
     private volatile Duration left;
+    private boolean fails;
 
     @Test
     void itBeginsInTheRushAndStopsAtThePeak() throws Exception {
@@ -31,6 +32,14 @@ class LatePracticeTest {
         assertThat(hold(Duration.ofSeconds(100), 1, true)).isTrue();
         assertThat(hold(Duration.ofSeconds(100), 2, false)).isTrue();
         assertThat(validators).hasValue(0);
+    }
+
+    /** Otherwise the warm-up would not be tried again after the close, and the process would stay cold for good. */
+    @Test
+    void aPracticeThatFailsEndsNothingElse() throws Exception {
+        fails = true;
+        assertThat(hold(Duration.ofSeconds(100), 2, true)).isTrue();
+        assertThat(validators).hasValue(1);
     }
 
     /** Each look at the cores takes 32 s, and the peak comes as soon as a practice validator is made. */
@@ -57,6 +66,9 @@ class LatePracticeTest {
                 (_, host) -> {
                     validators.incrementAndGet();
                     left = Duration.ofSeconds(5);
+                    if (fails) {
+                        throw new IllegalStateException("the practice has failed");
+                    }
                     return host;
                 },
                 () -> {
