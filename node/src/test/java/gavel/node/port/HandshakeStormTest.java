@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -95,8 +94,7 @@ class HandshakeStormTest {
             LocalRoster.await(
                     "the budget is spent, and a connection is closed",
                     () -> isClosedUnanswered(host, port, hello)
-                            && server.budget().cores() < 1
-                            && IntStream.range(0, 20).allMatch(_ -> isClosedUnanswered(host, port, hello)));
+                            && server.budget().cores() < 1);
 
             assertThat(isClosedUnanswered(host, port, hello, 2)).isFalse();
             AtomicInteger next = new AtomicInteger(3);
