@@ -34,6 +34,8 @@ final class CrowdDay {
         SILENT,
         /** So many were restarted 40 s before the close. They may fail again. */
         RESTART,
+        /** So many were restarted 20 s before the close. They vote, but take no bids, as while they refill their disks. */
+        REFILL,
         /** The disks of so many hang from 15 s before the close. */
         HUNG,
         /** No quorum can meet for so many ms, from 8 s before the close. */
@@ -164,6 +166,12 @@ final class CrowdDay {
                 rush.machines.subList(0, amount).forEach(door -> {
                     rush.at(-43_000, () -> rush.kill(door));
                     rush.at(-40_000, () -> rush.restart(door));
+                });
+            case REFILL ->
+                take(amount).forEach(door -> {
+                    rush.at(-20_000, () -> rush.kill(door));
+                    rush.at(-17_000, () -> rush.restart(door));
+                    rush.at(-17_000, () -> rush.full.add(door));
                 });
             case HUNG -> {
                 earlyMs = EARLY_MS;

@@ -68,6 +68,14 @@ class CrowdTest {
         assertThat(play("sit6+delay50").missed()).isZero();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "eight validators must take every bid, and their packets delay the ticks",
+            withExceptions = AssertionError.class)
+    void sevenCrashesBesideSixRefillsCostNoBid() {
+        assertThat(play("refill6+kill7+crowded36").missed()).isZero();
+    }
+
     private static Outcome play(String faults) {
         return CrowdDay.play(CrowdDay.parse(faults), 1);
     }
