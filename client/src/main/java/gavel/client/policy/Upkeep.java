@@ -89,7 +89,7 @@ public final class Upkeep {
         closesNs.headSet(transport.wallNs() - SPARES_BY_NS).clear();
         Long nextNs = closesNs.ceiling(transport.wallNs() - ROUND_NS);
         long leftNs = nextNs == null ? Long.MAX_VALUE : nextNs - transport.wallNs();
-        if (leftNs > ROUND_NS && !routes.isSlow()) {
+        if (leftNs > (routes.isBusy() ? 3 * ROUND_NS : ROUND_NS) && !routes.isSlow()) {
             tend(leftNs);
         }
         if (kept || !closesNs.isEmpty() || !linked().isEmpty()) {
@@ -120,8 +120,7 @@ public final class Upkeep {
             }
         }
         int missing = near || kept ? wanted - linked().size() : 0;
-        long overNs =
-                near ? Math.max(Math.clamp(leftNs - ROUND_NS, ROUND_NS, SPREAD_NS), leftNs - SPARES_BY_NS) : SPREAD_NS;
+        long overNs = near ? Math.max(SPREAD_NS, leftNs - SPARES_BY_NS) : SPREAD_NS;
         // A NAT that has forgotten one connection has forgotten them all, so this may be several in a round.
         long dueNs = missing * ROUND_NS - transport.random().nextLong(overNs);
         for (; dueNs > 0; dueNs -= overNs) {
