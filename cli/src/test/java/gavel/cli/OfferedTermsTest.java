@@ -100,6 +100,27 @@ class OfferedTermsTest extends Market {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a revision is told by its MW, and these are the first one's",
+            withExceptions = AssertionError.class)
+    void norIfTheLatestHasTheMegawattsOfAnEarlierOne() throws IOException {
+        name = "returned";
+        Path copy = Files.copy(
+                cluster.folder().exchangeKeyFile(),
+                Files.createDirectory(folder.resolve("standby")).resolve("exchange.key"));
+        if (run(LIST, offer(1, 20), name).exit() != 0
+                || run("exchange amend returned %s --key %s", offer(3, 20), copy)
+                                .exit()
+                        != 0) {
+            throw new IllegalStateException("the third revision was not given");
+        }
+        Ran outdated = run("exchange amend returned %s", offer(2, 80));
+        run("exchange cancel returned --reason Done");
+
+        assertThat(outdated.out()).doesNotContain("80 MW");
+    }
+
+    @Test
     void whatARevisionDropsIsNotSold() throws IOException {
         name = "dropped";
         String one = Files.readString(offer(1, 100));
