@@ -297,6 +297,20 @@ class RollLiarsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "all pages of a dead validator would ask anew during a slow opening",
+            withExceptions = AssertionError.class)
+    void aPageSoonLeavesAValidatorThatFallsSilentAtACloseWhoseResultIsLate() throws Exception {
+        Schedule schedule = closingNow();
+        servers.script = onWatch(asked -> push(asked, extract(question(asked), 0, schedule, now(0))));
+        try (Watch _ = watch()) {
+            kept.take();
+            servers.forgetConnections(false);
+            assertThat(kept.poll(10, TimeUnit.SECONDS)).isNotNull();
+        }
+    }
+
+    @Test
     void aPageThatLosesItsValidatorAtACloseMakesOneLongPollAndWatchesAgainOnceThereIsAResult() throws Exception {
         Schedule schedule = closingNow();
         CompletableFuture<Asked> poll = new CompletableFuture<>();

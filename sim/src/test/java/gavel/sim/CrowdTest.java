@@ -76,6 +76,14 @@ class CrowdTest {
         assertThat(play("refill6+kill7+crowded36").missed()).isZero();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "honest validators that refused a copy in the outage get no other until it is too late",
+            withExceptions = AssertionError.class)
+    void sittersCostNoBidAfterAnOutageThatEndsJustBeforeTheClose() {
+        assertThat(play("sit6+blip6500").missed()).isZero();
+    }
+
     private static Outcome play(String faults) {
         return CrowdDay.play(CrowdDay.parse(faults), 1);
     }

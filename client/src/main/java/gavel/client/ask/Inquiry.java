@@ -335,8 +335,7 @@ public final class Inquiry<T> {
                         && (round.heard - round.withoutQuorum < overlap || stale || round.number == ROUNDS))) {
             result.completeExceptionally(new ClusterException(false, failure()));
         } else if (hopeless) {
-            // An order that races a close must find the quorum as soon as it is back.
-            timer = links.reads().further(Why.AGAIN, polling && awaited.isEmpty() ? 0 : pauses++, this::nextRound);
+            timer = links.reads().further(Why.AGAIN, countPause(), this::nextRound);
         } else {
             timer = polling ? links.loop().after(POLL.toNanos(), this::awaitAnswers) : patience();
         }
@@ -357,11 +356,17 @@ public final class Inquiry<T> {
 
     private void awaitTurn() {
         if (turn.isEmpty()) {
-            turn = Optional.of(links.reads().further(wasBusy ? Why.AGAIN : Why.ENDED, wasBusy ? pauses++ : 0, () -> {
-                wasBusy = false;
-                advance(true);
-            }));
+            turn = Optional.of(
+                    links.reads().further(wasBusy ? Why.AGAIN : Why.ENDED, wasBusy ? countPause() : 0, () -> {
+                        wasBusy = false;
+                        advance(true);
+                    }));
         }
+    }
+
+    /** An order that races a close must find the quorum as soon as it is back, so its pauses do not grow. */
+    private int countPause() {
+        return polling && awaited.isEmpty() ? 0 : pauses++;
     }
 
     /** Whether an order has removed a shard that does not answer. Its auctions were archived first, and its processes need not run. */
