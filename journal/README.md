@@ -159,6 +159,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Standbys and outlooks](standbys.md) | a stall for two ticks, fewer packets in a slow second, and starved survivors |
 | [Datagrams](datagrams.md) | a census of a bid's packets, bids by UDP, late notices, and the load hosts that missed |
 | [The rush on full cores](full-cores.md) | why 21 validators on one machine missed bids, and what is left |
+| [Figures of 6.0.0](figures-of-6.md) | its real, bare and heavier days, beside 5.0.0 |
 | [Figures of 4.0.0](figures-of-4.md) | its days, restarts and tally |
 | [Figures before 4.0.0](figures-before-4.md) | the days of 1.2.0, 2.0.0 and 3.0.0 |
 | [Figures of the parts before 4.0.0](figures-of-parts.md) | readers, the arithmetic, the audit, the board and single commands |

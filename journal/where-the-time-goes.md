@@ -212,7 +212,7 @@ The tunnel took 0.84 of a core in the run before, so datagrams saved about a ten
 
 One run says little when machines differ so much. What do three calm real days and three with 7 silent give, in turn on one group of machines, with a new seed?
 
-These machines had **only AVX2**, and lost little time to other tenants. [Performance](../docs/performance.md#the-real-day) has the six days at ac23b1f9. The first two were sampled.
+These machines had **only AVX2**, and lost little time to other tenants. The six days were at ac23b1f9, and the first two were sampled.
 
 | | calm | 7 silent | the limit, as counted above |
 | --- | --- | --- | --- |
@@ -289,7 +289,7 @@ Tracing was on at the load hosts, and the validators logged their compilations.
 What does the finished release give? That takes three calm real days and three with 7 silent, in turn. And on the bare days, how does it compare with 5.0.0 when the two alternate on the same machines and rows:
 three times calm, three times with 7 silent, and once each with lost packets, large books and four times the bids? Four groups of machines run side by side, so only figures within a group compare.
 
-[Performance](../docs/performance.md) has the figures, at a0b84c4b. Each group was a mixture, in which 3 or 4 validators had AVX-512, and no validator lost much time to other tenants but one, once.
+[The figures](figures-of-6.md) are from a0b84c4b. Each group was a mixture, in which 3 or 4 validators had AVX-512, and no validator lost much time to other tenants but one, once.
 These are the times at which 90% of the validators, or of the survivors, had finished each phase, in ms after the close. The logs keep only their ends, so the real days are the fifth and the fourth, and the latter has 13 of its 14.
 
 | day | cut logged | batches checked | shares combined | heads open | result | the last second: computing; kernel; stolen; idle | the same until the shares are combined |
@@ -328,7 +328,7 @@ One run each at 97b86d4a, with AVX-512 on all machines. The counting walked each
 
 | real day | calm | restarts, then 7 killed |
 | --- | --- | --- |
-| timely bids missed; passed over | 2; 0 | **6,556**; 8 |
+| timely bids missed; passed over | 2; 0 | **6,569**; 8 |
 | rush wait, and at the median load host, ms | 1,613; about 330 | 2,955; about 2,200 |
 | a program's typical bid, and its slowest 1%, ms | 114; 628 | 109; 937 |
 | the cut is logged: half; 90%; the last, ms | 249; 264; 266 | 1,305; 1,370; 1,373 |
@@ -377,8 +377,8 @@ One run each, with AVX-512 on all machines. The budget was at 4145b8f6a, and the
 
 | | restarts, budget | restarts, timer | liars, budget | liars, timer |
 | --- | --- | --- | --- | --- |
-| timely bids missed | 4,152 | 4,902 | 0 | 8 |
-| the same without the first load host | 2 | 111 | 0 | 8 |
+| timely bids missed | 4,163 | 4,909 | 0 | 8 |
+| the same without the first load host | 2 | 118 | 0 | 8 |
 | rush wait, ms | 6,279 | 5,173 | 815 | 2,107 |
 | the same at a middling load host | 569 | 840 | 397 | 382 |
 | time to results, s | 4.3 | 4.3 | 2.3 | 2.4 |
