@@ -28,7 +28,7 @@ Each had a rule of its own, and none knew of the others.
 | a standby | | none goes while the budget is tight |
 | a dial near a close, beyond five connections | 4 to 16 s, paid afterwards | it waits |
 
-- **A validator's word keeps copies only from itself.** Its first notice, its refusal and its last receipt each say how slow it is. It gets no copy until the bid has waited a quarter longer, or 2 s have passed.
+- **A validator's word keeps copies only from itself.** Its first notice, its refusal and its last receipt each say how slow it is. It gets no copy until the bid has waited a quarter longer, or 2 s have passed. [A refusal in an outage](bugs/held-back-for-too-long.md) keeps none away.
 - **A connection that has just broken counts among the five.** It also lets a notice take a third of the time that is left, up to 290 ms, since a crash that resets leaves no silent validators. In the last 8 s it stops standbys too, as [the rival design](one-timer.md) found best.
 - **A first request is not refused while the budget is tight,** and a first retry goes as a datagram.
 - **Nothing hurries after the close.** A held bid waits for the cut, and a connected client dials nobody for 3 s.

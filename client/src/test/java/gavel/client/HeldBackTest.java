@@ -17,14 +17,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client holds back for the crowd's sake must not be held back for longer. */
 class HeldBackTest extends OnScriptedCluster {
     private static final long NEXT_CLOSE_MS = CLOSE_MS + HOURS.toMillis(1);
 
     @Test
-    @ExpectedToFail(value = "the last hush is never forgotten", withExceptions = AssertionError.class)
     void aDialThatWaitedAtOneCloseDelaysNoneAtTheNext() {
         ManualTransport client = new ManualTransport(servers.cluster, 5, 1);
         client.runMs(CLOSE_MS - 4_000 - client.nowMs());
@@ -49,7 +47,6 @@ class HeldBackTest extends OnScriptedCluster {
 
     /** Liars sit on the bid. The others are slow, and refuse its copies. It must try one again in the last 1.5 s. */
     @Test
-    @ExpectedToFail(value = "a dial's debt keeps copies away", withExceptions = AssertionError.class)
     void refusalsInAnOutageDoNotOutlastIt() {
         assertThat(LongStream.rangeClosed(1, 20).filter(seed -> !getsInAfterAnOutage(seed)))
                 .isEmpty();

@@ -164,7 +164,8 @@ public final class Budget {
      */
     long untilWorthACopyNs(Route route, long ageNs) {
         long sinceNs = transport.monotonicNs() - route.toldAtNs();
-        if (!hasTold(route)) {
+        // Refusing a bid that old shows an outage. That may end at any moment, and Outage sets the pace in it.
+        if (!hasTold(route) || (route.hasRefused() && route.toldNs() > STALE_NS)) {
             return 0;
         }
         long untilNs = Math.min(route.toldNs() * 5 / 4 - ageNs, STALE_NS - sinceNs);

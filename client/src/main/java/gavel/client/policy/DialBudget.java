@@ -31,6 +31,9 @@ public final class DialBudget {
     /** A dial that has no turn by then fails, as one that is not answered does. */
     private static final long LONGEST_WAIT_NS = SECONDS.toNanos(5);
 
+    /** A hush that was longer ago than this was another close's. */
+    private static final long SAME_CLOSE_NS = SECONDS.toNanos(30);
+
     private static final long LOOK_NS = MILLISECONDS.toNanos(250);
     private static final long ALIVE_NS = SECONDS.toNanos(10);
 
@@ -76,6 +79,7 @@ public final class DialBudget {
 
     private long promptNs;
     private boolean wasHushed;
+    private long hushedNs;
     private boolean looking;
 
     DialBudget(Routes routes, Transport transport) {
@@ -159,10 +163,11 @@ public final class DialBudget {
             return true;
         }
         boolean hushed = isHushed();
-        if (wasHushed && !hushed) {
+        if (wasHushed && !hushed && transport.monotonicNs() - hushedNs < SAME_CLOSE_NS) {
             budget.defer();
         }
         wasHushed = hushed;
+        hushedNs = transport.monotonicNs();
         if (isSpent()) {
             return false;
         }
