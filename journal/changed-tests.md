@@ -515,3 +515,18 @@ A second model read that change. It is **looser after a failure, and no wider th
 | `Years` | The old day is audited while the next cluster still runs. | An old cluster now asks its successor whether a key may read. That is a real loss of availability. |
 | `LotsFileTest`, `CapacityCommandsTest`, `StaleLotsTest` | They expect the refusals of [the new rule](unstated-offers.md). | They had pinned the guesses. |
 | `OverlapsInOneFolderTest`, the older revision | The newer command reads its file first. | The first form had an order that no two commands can have. |
+
+### With the budget, tied changes and sightings
+
+Four independent model testers each checked the changes of one part.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the oracle's `Curves`, `WrongBidTest`, `MarketTest` | The loosenings above are taken back. | As strict as in 6.0.0, or stricter. Two cases of `MovedBidsTest` had lost their exit codes, and have them again. |
+| the oracle's `Tie` and `Judge` | `Tie` states the tally's new rule again, and `Judge` compares a tied change by its header's line. | **Weaker.** The model accepted three bugs of that rule, since it does not say what the trader meant. |
+| the invariant `BARS_ARE_NOT_BACKDATED`, `HeldBarsTest`, `LostQuorumTest` | An order also counts with seven sightings in time. Cases that pinned its loss now want it to count. | **Weaker, as the promise is.** The old bug lost a revocation in an ordinary outage, and was judged worse. |
+| `RollLiarsTest`, a page whose validator falls silent | It had been given a result. | Looser, so the original is back, and is expected to fail. |
+| `CrowdTest` | A draft's case was swapped for an easier one after it failed. | The original cases are back, and pass. |
+| `Rush`, `StrainTest`, `CoresForReadsTest`, `TallyingTest`, `StandbyTest` | They follow the new rules of the port, the rows and the budget. | As strict. |
+| `HandshakeStormTest`, its new case | It waits for one closed connection, where its first form wanted 21 in a row. | No second reader. |
+| `StandbyTest`, five liars in the last 2 s | Unchanged, and expected to fail. | It is wrong: it has 5 liars among 10, which tolerate 3. It needs replacing. |

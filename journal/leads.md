@@ -26,3 +26,9 @@ None of these has been reproduced.
 - A connected reader can wait about 10 s on a validator that lags. Uncertified batches of killed lanes may count against their owner for a whole auction.
 - Drafts that are sent again with other signatures are each kept, uncharged. `AwardsCertifier` does not scale with the heap. The desk's waiting instructions are bounded by rows, and not by bytes.
 - The simulator signs no `AtLeast` order, and drafts no set whose member sweeps its lot.
+- The rehearsal and the simulator send no tied change, and no audit of an auction with one has been run. The board's `tieRanks` follows header lines, so it may explain a tie wrongly.
+- `Recovery.knowLaterStart` is never cleared, so a false `replaced` may last until a restart. `curtail` exits with 0 when a revision drops a border.
+- `Orders.askEach` asks each validator once to hold an urgent order, so a laggard that turns it away is not counted as a holder.
+- With most validators silent, a read from one can take over 30 s. The hush of dials after a close also hits an auction that closes within 3 s of it.
+- The crowd's drawn day 13 keeps one bid out. With the trader's thresholds set to 1 or 2, 7 of 300 histories failed.
+- The rehearsal's reader does not know the status of a suspended account's bid.

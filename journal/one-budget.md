@@ -48,7 +48,7 @@ Each had a rule of its own, and none knew of the others.
 
 \* With an earlier form of the rule for second copies.
 
-On 21 machines the day with restarts had missed 6,556 bids. With the budget, and the round's other changes up to then, it did not collapse: 2 were missed, apart from 4,161 at one load host whose cores were full all day. The day with liars missed none.
+On 21 machines the day with restarts had missed 6,569 bids. With the budget, and the round's other changes up to then, it did not collapse: 2 were missed, apart from 4,161 at one load host whose cores were full all day. The day with liars missed none.
 
 On one machine, with two of seven killed and a survivor that runs 15% of the time, it missed 2,768 and 1,719 of about 3,700 bids. Its survivors received 8,200 and 8,400 entries. Other work shared those cores, and the median wait was up to 850 ms before any fault.
 6.0.0 had missed 1,943 and 1,463 on idler cores, with 10,900 entries, and was not run beside it. **So the budget alone does not save a day with one starved survivor.**

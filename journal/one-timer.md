@@ -57,7 +57,7 @@ The real day on the same 21 four-core machines and rows, 20 ms apart and all wit
 
 | | budget | timer |
 | --- | --- | --- |
-| three restarted and seven killed: timely bids missed, on all load hosts but one | 2 | 111 |
+| three restarted and seven killed: timely bids missed, on all load hosts but one | 2 | 118 |
 | on that one, a half-speed machine whose cores were full all day | 4,161 | 4,791 |
 | the median host's rush wait, ms | 569 | 840 |
 | the result, s | 4.3 | 4.3 |

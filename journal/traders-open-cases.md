@@ -38,3 +38,10 @@ Under a credit limit not even that would do, since validators cannot read the am
 ## A false link to a write-only bid
 
 The link is under that bid's key, which by design not even the account can derive. So no reader can tell a false one from a true one before the opening.
+
+## A second reader
+
+An independent model tester agreed with the arguments for `bid again`, a correction on a free line, the undated bid and the false link. Two others claim too much.
+
+- A row that stands already is a choice between two promises, and not a case with no fix. Sealing it anew gives the later instruction the last word, and costs a harmless repeat.
+- Overspending has no fix under a credit limit. With deposits, two quorums share an honest validator, which could refuse to store the second bid. That would cost progress for both bids and their batches.

@@ -392,3 +392,44 @@ Its busiest desk fell over 4 s behind, so 980 of its bids were passed over, whic
 Does the day with restarts now miss no bid, three times in turn with 6.0.0 on the same machines? What do a survivor at half speed, lost disks, slow and isolated validators, liars and a calm day give, with new seeds?
 And how do the two releases compare on the bare days with no quorum and with four times the bids? Three groups of machines play those side by side.
 So that no half-speed load host again has the busiest account, the four quickest of each real group get the first four slices, for both releases.
+
+[Performance](../docs/performance.md) has the figures, at ad5a48ff, with AVX-512 on all machines. These are the phases of the day with restarts, in its three pairs of runs.
+
+| at 90% of the survivors, ms after the close | 6.0.0 | 7.0.0 |
+| --- | --- | --- |
+| the cut is logged | 1,125; 1,372; 1,240 | 342; 338; 492 |
+| its batches are checked | 1,542; 1,888; 1,965 | 644; 522; 812 |
+| all shares are combined | 3,995; 4,674; 4,622 | 2,262; 2,421; 2,480 |
+| the heads are open | 4,945; 5,494; 5,616 | 2,852; 3,010; 3,027 |
+| the result is served; its limit is 1,700 | 5,543; 6,032; 6,443 | 3,246; 3,285; 3,260 |
+| the same at half of them, and at the last, in the first pair | 5,372; 5,547 | 3,140; 3,289 |
+| the settlement | 12,661; 8,500; 9,340 | 5,019; 4,772; 4,891 |
+
+| the median survivor in the first pair | computing | kernel | stolen | idle | disk busy | segments/s | connections/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6.0.0, the last second | 1.97 | 1.31 | 0.39 | 0.28 | 13% | 61,000 | 274 |
+| 7.0.0, the last second | 2.10 | 1.12 | 0.10 | 0.62 | 14% | 43,000 | 133 |
+| 6.0.0, from the cut until the shares are combined | 2.22 | 0.95 | 0.25 | 0.50 | 3% | | |
+| 7.0.0, the same | 2.23 | 0.93 | 0.21 | 0.52 | 4% | 24,000 | 40 |
+
+| all traders, from the close until their awards, in thousands | 6.0.0 | 7.0.0 |
+| --- | --- | --- |
+| requests | 174; 214; 280 | 75; 76; 77 |
+| pings | 94; 92; 126 | 7; 7; 7 |
+| dials | 25; 26; 49 | 4; 3; 3 |
+
+The count by path was not repeated, since it loads the load hosts. A program's typical bid took 110 ms, and its slowest 1% 373 to 472, against 587 to 1,262.
+The changes were measured together here. Their own entries have what each gained in the simulator or on one machine.
+
+### What stands in the way
+
+- **Six refills beside seven crashes are worse than in 6.0.0:** 37,414 and 16,531 missed, against 10,552. The six take almost no bids, 1,200 to 6,600 each, so eight validators take about 110,000 each, and their tunnels' threads wait 8 s in the last second.
+  What is new is that 4 to 14% of the bids miss from the moment of the kill, where 6.0.0 lost none before -1.2 s. The traces show one lane whose wait grows from 0.5 to 2.3 s as if it had stopped, while others are at 0.3 to 0.6 s. Clients there get `busy` for their copies, and no longer flood their way out.
+  Two of the six also took 14 s longer over their refills. I suspect that a refilling voter cannot vote in a lane where it is behind, and that the repeats' backoff or the workers' new niceness keeps it behind. Neither is shown.
+  Replacing lost connections until 5 s before the close missed 261 against 297 in six simulated days, which is within their spread, and was reverted.
+- **The rush wait is set by the fullest load host.** Its median over the hosts is 345 ms when calm and about 550 with 7 gone, and the day's figure is up to six times that. A load host runs 1,000 traders on about 2.8 cores in the last second, and the calm day's 255 misses were at two that lost 1.5 and 2.1 cores.
+- **With 7 gone, the shares take 2 s,** while the median survivor has half a core idle, since each chunk needs the slowest. The last second leaves only 0.3 core to make them ahead.
+- **No core is idle in the calm day's last second,** but 0.53. Shares made ahead [take whatever is saved](last-seconds.md).
+- **The fourfold day missed 20,501 against 10,709,** in one pair. One validator lost 0.7 core in the first run, and none over 0.25 in the second, so that may be no regression. Three quarters of its misses were due in the last 400 ms.
+- **After an outage the last validator is the wait.** It was started at 30 s, and the cut was logged 7 s later. It had checked its batches after 5.5 s more, and the result came 3 s after that.
+- **Cold commands** are 21 of the 36 misses with 7 cut off, and all of the passed-over bids that its report names.
