@@ -415,7 +415,7 @@ So that no half-speed load host again has the busiest account, the four quickest
 | all traders, from the close until their awards, in thousands | 6.0.0 | 7.0.0 |
 | --- | --- | --- |
 | requests | 174; 214; 280 | 75; 76; 77 |
-| pings | 94; 92; 126 | 7; 7; 7 |
+| pings | 94; 92; 126 | 7; 7; 8 |
 | dials | 25; 26; 49 | 4; 3; 3 |
 
 The count by path was not repeated, since it loads the load hosts. A program's typical bid took 110 ms, and its slowest 1% 373 to 472, against 587 to 1,262.
@@ -431,5 +431,8 @@ The changes were measured together here. Their own entries have what each gained
 - **With 7 gone, the shares take 2 s,** while the median survivor has half a core idle, since each chunk needs the slowest. The last second leaves only 0.3 core to make them ahead.
 - **No core is idle in the calm day's last second,** but 0.53. Shares made ahead [take whatever is saved](last-seconds.md).
 - **The fourfold day missed 20,501 against 10,709,** in one pair. One validator lost 0.7 core in the first run, and none over 0.25 in the second, so that may be no regression. Three quarters of its misses were due in the last 400 ms.
-- **After an outage the last validator is the wait.** It was started at 30 s, and the cut was logged 7 s later. It had checked its batches after 5.5 s more, and the result came 3 s after that.
+- **After an outage the last validator is the wait.** It was started at 30 s, and the cut was logged 7 s later. It had checked its batches after 5.5 s more, and the result came 3 s after that. It computed on under one core meanwhile, so its start is serial.
 - **Cold commands** are 21 of the 36 misses with 7 cut off, and all of the passed-over bids that its report names.
+- **With `slow_few` the median wait is 190 ms from the moment of the fault,** where it was 110, with as many ticks. The day with liars had 186, and [the earlier one](#the-twelfth-question) 112, with no change to the lanes between them that would explain it. Neither is traced, and 6.0.0 was not played.
+  Three load hosts with idle cores also had programs whose bids from -4 s ended turned away.
+- The steps of a slowed survivor on one machine were not played beside bare clients, so "no cliff" is not shown. The one-core shards were not played.
