@@ -59,6 +59,24 @@ Bare clients were not played, and neither was a calm day. The smaller budget dur
 - That the window was what stopped the lanes. With it open they proposed 4,161 entries against 2,888, and as many missed.
 - That every read of the crowd could be refused. A read of an auction can need a quorum's answers, so the survivor still gives those.
 
+## The cliff is still there
+
+The days at 15% above had each followed an earlier day with a kill. These are at e93f90d2, on an otherwise idle 32-core EPYC without AVX-512, with three clusters side by side. The host kept the cores waiting for 3 to 16 s in all.
+The first row is the day that first showed the bug, with its own seed. The others had a new seed in each run, and their days came in this order.
+
+| timely bids missed, of about 3,700 | 7.0.0 | 6.0.0, alone on the machine |
+| --- | --- | --- |
+| real traders, the first kill, 15% | **799; 2,075; 2,230** | 1,732 |
+| real traders, the first kill, 25% | 75; 89; 24 | |
+| then 15% | 1; 516; 4 | |
+| bare clients, the first kill, 25% | 2; 1; 11 | |
+| then 15% | 0; 0; 0 | |
+
+Every calm day before them missed none. So the first row is no better than it was, and real traders miss more than bare clients plus 1% in six of those nine days.
+
+I suspected the code that a first kill makes the JVM throw away. On another machine, with AVX-512, that day missed 42 as it is, and 1,866 and 2,036 with `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`. So those flags are no cure.
+The survivor's core thread had 0.046 core on the good day, and 0.034 and 0.023 on the bad ones. On all three its compilers and its handshakes still took about 0.05 together.
+
 ## What stands in the way
 
 - **The first day with a kill.** At 15%, as a cluster's first day, the final design still missed 2,074 on the shared machine, while builds ran on the load's cores. The compilers then took 0.4 to 0.6 of the survivors' two cores.

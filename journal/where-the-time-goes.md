@@ -435,4 +435,4 @@ The changes were measured together here. Their own entries have what each gained
 - **Cold commands** are 21 of the 36 misses with 7 cut off, and all of the passed-over bids that its report names.
 - **With `slow_few` the median wait is 190 ms from the moment of the fault,** where it was 110, with as many ticks. The day with liars had 186, and [the earlier one](#the-twelfth-question) 112, with no change to the lanes between them that would explain it. Neither is traced, and 6.0.0 was not played.
   Three load hosts with idle cores also had programs whose bids from -4 s ended turned away.
-- The steps of a slowed survivor on one machine were not played beside bare clients, so "no cliff" is not shown. The one-core shards were not played.
+- **On one machine [the cliff is still there](slow-survivor.md#the-cliff-is-still-there)** with a survivor at 15%. The one-core shards were not played.

@@ -7,3 +7,5 @@
 - **Cost.** A named validator answers `busy` or 503 for up to a second after it has caught up, and ticks are up to 30 ms further apart meanwhile. During an opening, new connections and reads wait longer.
 - **Left.** A survivor that cannot even carry its refusals' packets still costs the last bids.
 - **Tests.** `HoldupTest`, `ReliefTest` and `SlowSurvivorTest`, one case of which is still expected to fail.
+
+**It is still open at 15%.** The day that first showed it [missed 799 to 2,230 bids](../slow-survivor.md#the-cliff-is-still-there) with all of these changes, and 1,732 on 6.0.0.
